@@ -14,6 +14,8 @@ STORED_HEIGHTS = range(600)
 
 def check_upgrade_after_full_disk() -> Verdict:
     chain = Chain(block_interval_ms=600_000, body_bytes=4096).generate_history(STORED_HEIGHTS.stop + 1)
+    # 9c8b573 drops certificates, so a schedule would make their blocks unavailable.
+    chain.has_schedule = False
     node = CustomCommandNode(chain.genesis_path).set_base_command(get_old_binary_path())
     disk_path = mount_limited_tmpfs(Path("disk"), 20 << 20)
     node.data_directory = disk_path / "data"

@@ -675,6 +675,17 @@ class CustomCommandNode(Node):
         return [*(self.base_command or [binary_path]), *remaining_arguments]
 
 
+def list_superblock_copies(node: Node) -> list[Path]:
+    paths = sorted(node.data_directory.glob("superblock*"))
+    require_condition(paths, f"{node.data_directory} has no superblock")
+    return paths
+
+
+def damage_record(path: Path) -> None:
+    """Flips a bit of the first payload byte, which follows a preamble of 28 bytes and a frame header of 20."""
+    flip_bit(path, 48)
+
+
 def import_distinct_slices(nodes: Sequence[Node], archive_path: Path) -> None:
     """Imports `archive_path` into each of `nodes`, with its index as the slice id."""
     with ThreadPoolExecutor(4) as executor:

@@ -1,7 +1,8 @@
-"""This release opens the data directories of each earlier release whole, and works in a network with ddf3207.
+"""This release opens the data directories of each earlier release whole, and works in a network with 6f1e2f3.
 
-Requires the binary directories of 9c8b573, 43f87ef and ddf3207 in CISTERN_OLD_BINARIES, CISTERN_PREVIOUS_BINARIES and
-CISTERN_ROLLBACK_BINARIES. With CISTERN_CONTROL=1, every command is one of this release.
+Requires the binary directories of 9c8b573, 43f87ef, ddf3207 and 6f1e2f3 in CISTERN_OLD_BINARIES,
+CISTERN_PREVIOUS_BINARIES, CISTERN_ROLLBACK_BINARIES and CISTERN_RELEASED_BINARIES. With CISTERN_CONTROL=1, every
+command is one of this release.
 """
 
 import os
@@ -39,6 +40,7 @@ RELEASE_VARIABLES = {
     "9c8b573": "CISTERN_OLD_BINARIES",
     "43f87ef": "CISTERN_PREVIOUS_BINARIES",
     "ddf3207": "CISTERN_ROLLBACK_BINARIES",
+    "6f1e2f3": "CISTERN_RELEASED_BINARIES",
 }
 NODE_COUNT = 140
 PRUNING_OPTIONS = ("--min-saved-slices", 130)
@@ -101,14 +103,29 @@ def check_posted_directory(chain: Chain, release: str, is_killed: bool) -> Itera
             yield f"{label}: after the {stage}, {node.format_status('ready', 'local_error', 'held_height')}"
         yield from compare_records(f"{label}, {stage}", chain, read_records(node, chain.heights), expected_records)
         node.stop_process()
+    result = node.set_base_command(*create_node(chain, release).base_command).run_verify()
+    if not IS_CONTROL and (result.exit_code == 0 or "format version 3" not in str(result)):
+        yield f"{label}: {release} does not refuse the migrated directory: {result}"
     node.delete_data()
 
 
 def check_posted_directories() -> Iterator[str]:
     chain = Chain(block_interval_ms=600_000, body_bytes=16_384, epoch_bytes=8 << 20).generate_history(1200)
+    chain.has_schedule = False
     for release in RELEASE_VARIABLES:
         for is_killed in (False, True):
             yield from check_posted_directory(chain, release, is_killed)
+
+
+def check_sparse_directories() -> Iterator[str]:
+    """The directories of a sparse ledger return what they hold, although the genesis file has no schedule."""
+    chain = Chain(block_interval_ms=600_000, body_bytes=16_384, epoch_bytes=8 << 20)
+    chain.has_schedule = False
+    first_timestamp_ms = get_unix_time_ms() - 1200 * chain.block_interval_ms
+    for height in range(1201):
+        chain.append_block(first_timestamp_ms, is_certified=height % 8 == 0)
+    for release in RELEASE_VARIABLES:
+        yield from check_posted_directory(chain, release, is_killed=False)
 
 
 def check_five_bundles() -> Iterator[str]:
@@ -151,7 +168,7 @@ def check_five_bundles() -> Iterator[str]:
 
 
 def check_mixed_network() -> Iterator[str]:
-    """Every second node runs ddf3207. The others run this release on slices that the three releases imported.
+    """Every second node runs 6f1e2f3. The others run this release on slices that the four releases imported.
 
     No release alone has enough slices for a rebuild.
     """
@@ -161,7 +178,7 @@ def check_mixed_network() -> Iterator[str]:
     for _ in range(1100):
         chain.append_block(first_timestamp_ms)
     releases = list(RELEASE_VARIABLES)
-    nodes = [create_node(chain, "ddf3207" if index % 2 else releases[index // 2 % 3]) for index in range(NODE_COUNT)]
+    nodes = [create_node(chain, "6f1e2f3" if index % 2 else releases[index // 2 % 4]) for index in range(NODE_COUNT)]
     import_distinct_slices(nodes, chain.write_records(Path("archive.blocks"), chain.heights))
     for node in nodes[::2]:
         node.set_base_command()
@@ -176,7 +193,7 @@ def check_mixed_network() -> Iterator[str]:
             return
     log_progress("the mixed network follows posts to both releases")
     expected_records = chain.encode_records(chain.heights)
-    for release, node in ((None, nodes[0]), ("ddf3207", nodes[1])):
+    for release, node in ((None, nodes[0]), ("6f1e2f3", nodes[1])):
         label = f"mixed network, {release or 'this release'}"
         yield from check_rebuild(
             f"{label}, rebuild", chain, create_node(chain, release, seed_addresses), expected_records
@@ -191,7 +208,7 @@ def check_mixed_network() -> Iterator[str]:
 @use_tmpfs()
 def check_released_versions() -> Verdict:
     errors: list[str] = []
-    for check in (check_posted_directories, check_mixed_network, check_five_bundles):
+    for check in (check_posted_directories, check_sparse_directories, check_mixed_network, check_five_bundles):
         errors += check()
         log_progress(f"after {check.__name__}: {len(errors)} errors")
     return Verdict(not errors, "; ".join(errors) or "all blocks and certificates of each release are returned")

@@ -1,13 +1,13 @@
-"""A node starts on a full disk although it must replace `state`.
+"""A node starts on a full disk although it must replace its superblock.
 
-In one directory, `state` is restored from a copy with the slice id that the node had before its first slice. The other
-has lost `state` and `headers/tip`. With CISTERN_CONTROL=1, the disk is not full.
+In one directory, it is restored from a backup with the slice id that the node had before its first slice. The other
+has lost it and `headers/tip`. With CISTERN_CONTROL=1, the disk is not full.
 """
 
 from pathlib import Path
 
 from disk_support import IS_CONTROL, fill_file_system, mount_limited_tmpfs
-from harness import Chain, Node, Verdict, run_check, wait_until
+from harness import Chain, Node, Verdict, list_superblock_copies, run_check, wait_until
 
 DISK_BYTES = 20 << 20
 
@@ -16,15 +16,13 @@ def find_start_error(chain: Chain, *, restores_state: bool) -> str | None:
     disk_path = mount_limited_tmpfs(Path(f"disk-{restores_state}"), DISK_BYTES)
     node = Node(chain.genesis_path)
     node.data_directory = disk_path / "data"
-    state_path = node.data_directory / "state"
     node.start_process("--slice-id", 1).require_status().stop_process()
-    previous_state = state_path.read_bytes()
+    previous_copies = {path: path.read_bytes() for path in list_superblock_copies(node)}
     node.start_process("--slice-id", 2).require_status().load_blocks(chain, chain.heights)
     node.require_status(slice_epoch_count=1).stop_process()
-    if restores_state:
-        state_path.write_bytes(previous_state)
-    else:
-        state_path.unlink()
+    for path, contents in previous_copies.items():
+        path.write_bytes(contents) if restores_state else path.unlink()
+    if not restores_state:
         (node.data_directory / "headers/tip").unlink()
     if not IS_CONTROL:
         fill_file_system(disk_path)

@@ -2,13 +2,13 @@
 
 Requires CISTERN_PREVIOUS_BINARIES, the binary directory of commit 43f87ef. The intact directory has no optional
 certificates in its first interval and all later ones, so its files equal those of one that has lost a certificate file.
-Control: no file is deleted.
+Only the schedule tells them apart. Control: no file is deleted.
 """
 
 import time
 
-from fault_support import IS_CONTROL, get_previous_binary_path, load_sparse_blocks, parse_next_height
-from harness import Chain, CustomCommandNode, Verdict, list_files, run_check
+from fault_support import IS_CONTROL, get_previous_binary_path, parse_next_height
+from harness import Chain, CustomCommandNode, Verdict, get_unix_time_ms, list_files, run_check
 
 DELETION_DELAY_S = 1
 
@@ -16,8 +16,8 @@ DELETION_DELAY_S = 1
 def upgrade_node(chain: Chain, patterns: tuple[str, ...]) -> tuple[int | None, str | None]:
     """Returns `next_height` and `local_error` after the second file of each of `patterns` is deleted."""
     node = CustomCommandNode(chain.genesis_path).set_base_command(get_previous_binary_path())
-    load_sparse_blocks(node.start_process().require_status(), chain, range(257))
-    node.load_blocks(chain, chain.heights[257:-1]).require_status(slice_epoch_count=3).stop_process()
+    node.start_process().require_status().load_blocks(chain, chain.heights[:-1])
+    node.require_status(slice_epoch_count=3).stop_process()
     time.sleep(DELETION_DELAY_S)
     for pattern in patterns:
         list_files(node.data_directory, pattern)[1].unlink()
@@ -26,7 +26,10 @@ def upgrade_node(chain: Chain, patterns: tuple[str, ...]) -> tuple[int | None, s
 
 
 def check_upgrade_hides_deleted_log() -> Verdict:
-    chain = Chain(epoch_bytes=6 << 20).generate_history(301)
+    chain = Chain(epoch_bytes=6 << 20)
+    first_timestamp_ms = get_unix_time_ms() - 300 * chain.block_interval_ms
+    for height in range(301):
+        chain.append_block(first_timestamp_ms, is_certified=height not in range(1, 256))
     intact = upgrade_node(chain, ())
     damaged = upgrade_node(chain, () if IS_CONTROL else ("*.log", "*.complete"))
     is_reported = damaged[0] == 96 and damaged[1] is not None

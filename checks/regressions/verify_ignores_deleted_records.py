@@ -1,4 +1,4 @@
-"""`verify` exits 1 if `state`, `identity.key` or a manifest was deleted, as it does if one of them is damaged.
+"""`verify` exits 1 if the superblock, `identity.key` or a manifest was deleted, as it does if one of them is damaged.
 
 With CISTERN_CONTROL=1, one bit of each file is flipped instead.
 """
@@ -6,7 +6,7 @@ With CISTERN_CONTROL=1, one bit of each file is flipped instead.
 import shutil
 from pathlib import Path
 
-from harness import Chain, Node, Verdict, flip_bit, run_check
+from harness import Chain, Node, Verdict, damage_record, run_check
 from operator_support import IS_CONTROL
 from turnover_support import sign_manifests
 
@@ -18,11 +18,11 @@ def check_deleted_records() -> Verdict:
     sign_manifests(chain, original, archive_path)
     original.stop_process()
     exit_codes = {}
-    for name in ("state", "identity.key", "slices/0000000000.manifest"):
+    for name in ("superblock*", "identity.key", "slices/0000000000.manifest"):
         node = Node(chain.genesis_path)
         shutil.copytree(original.data_directory, node.data_directory)
-        path = node.data_directory / name
-        flip_bit(path, path.stat().st_size - 1) if IS_CONTROL else path.unlink()
+        for path in node.data_directory.glob(name):
+            damage_record(path) if IS_CONTROL else path.unlink()
         exit_codes[name] = node.run_verify().exit_code
     return Verdict(set(exit_codes.values()) == {1}, f"{exit_codes=}")
 

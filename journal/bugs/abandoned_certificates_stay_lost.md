@@ -18,3 +18,5 @@
 - **Tests:** `certificates_of_an_abandoned_branch_are_not_lost_and_earlier_ones_are`,
   `checks/regressions/abandoned_certificates_stay_lost.py`, and the expected failure
   `certificates_of_a_long_abandoned_branch_are_not_lost`.
+
+Closed: only scheduled certificates count as lost, and the recent ids are deleted. See [the superblock](../superblock.md).

@@ -53,3 +53,5 @@ It also followed getmntent(3), with four escapes and lossy UTF-8. libmount decod
 and tabs, keeps bytes, and drops a line without a type or with a fifth or sixth field that is no number. The parser now does
 the same. Running `findmnt` or linking libmount would be exact by construction, but adds a subprocess or a C library to every
 program that embeds a node.
+
+A directory that is covered while its node is stopped is now a replaced disk, and a documented limit. See [the superblock](../superblock.md).

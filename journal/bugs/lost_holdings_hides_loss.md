@@ -17,3 +17,5 @@
 - **Tests:** `lost_log_is_reported_although_the_holdings_are_lost_with_it`,
   `checks/regressions/lost_holdings_hides_loss.py`. The expected failure
   `lost_log_is_reported_although_every_record_of_it_is_lost_too` also asserts that the two directories are equal.
+
+Closed: without a superblock, everything that is not proven saved is required. See [the superblock](../superblock.md).

@@ -11,3 +11,5 @@
   [upgrade_hides_deleted_file](upgrade_hides_deleted_file.md).
 - **Tests:** `older_tip_is_reported_although_the_blobs_are_lost_with_it`, `lost_tip_is_reported_although_a_truncated_log_no_longer_shows_it`,
   and the expected failure `lost_tip_without_a_header_count_is_reported_until_all_headers_return`.
+
+Closed: the superblock has the durable tip in three copies, and only a ready node answers 404. See [the superblock](../superblock.md).

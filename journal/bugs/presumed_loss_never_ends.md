@@ -13,3 +13,5 @@
 - **Tests:** `stored_count_ends_the_loss_of_a_damaged_file_beside_a_wholly_certified_interval`, `checks/regressions/presumed_loss_never_ends.py`, and
   the expected failures `loss_of_an_emptied_file_beside_a_wholly_certified_interval_ends_once_its_certificates_return` and its twin for a
   truncated file.
+
+Closed: the schedule says which certificates a lost file had, and the counting is deleted. See [the superblock](../superblock.md).

@@ -10,3 +10,5 @@
   is skipped.
 - **Fix:** none was tried.
 - **Test:** `checks/regressions/repost_rewinds_live_ledger.py`, expected to fail.
+
+Closed: offers no longer decide `next_height`. See [the superblock](../superblock.md).

@@ -14,3 +14,5 @@
 - **Tests:** `bodies_that_were_stored_during_a_rollback_are_lost_with_their_log`,
   `certificates_that_were_kept_from_another_branch_during_a_rollback_are_not_returned`,
   `checks/regressions/rollback_hides_lost_log.py`.
+
+No earlier release opens a directory of version 3, so the script and the tests of such a rollback are deleted. See [the superblock](../superblock.md).

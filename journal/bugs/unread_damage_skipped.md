@@ -15,3 +15,5 @@
 - **Tests:** the expected failure `confirmation_of_a_block_finds_the_damage_of_an_earlier_body`,
   `body_that_decays_after_a_pass_is_found_by_the_next_one_at_the_given_rate`,
   `checks/regressions/unread_damage_skipped.py`.
+
+The remaining window is a documented limit. See [the superblock](../superblock.md).

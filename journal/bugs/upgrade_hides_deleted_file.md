@@ -36,3 +36,5 @@
   `raw_log_that_is_deleted_without_holdings_is_reported`,
   and `emptied_certificate_file_without_holdings_is_reported_until_all_certificates_return`, all expected failures. The Rust tests also
   assert that the two directories are equal.
+
+The migration now requires these files, apart from two cases that equal an intact directory. See [the superblock](../superblock.md).

@@ -312,8 +312,7 @@ impl Driver {
                 _ = reply.send(());
             }
             Command::SubmitBlocks(records, reply) => {
-                let offers = self.node.protocol.list_slice_offers();
-                self.node.executor.submit_blocks(records, offers, move |result| _ = reply.send(result));
+                self.node.executor.submit_blocks(records, move |result| _ = reply.send(result));
             }
             Command::LoadBodyInfo(height, reply) => {
                 self.node.executor.load_body_info(height, move |result| _ = reply.send(result));

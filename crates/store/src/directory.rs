@@ -16,15 +16,14 @@ use crate::file::File;
 use crate::file_id::{FileId, FileKind, SUBDIRECTORIES, TEMPORARY_SUFFIX};
 use crate::file_system::{FileHandle, FileSystem, OpenMode};
 use crate::format::{self, FORMAT_VERSION, FRAME_HEADER_BYTES, FormatError, PREAMBLE_BYTES, Preamble};
+use crate::migrate;
 use crate::monitored_file_system::MonitoredFileSystem;
 use crate::options::AccessMode;
-use crate::ownership;
 use crate::read_faults::ReadFaults;
 use crate::slices::check_size;
 
 /// Bounds the allocation for a record file whose length no intact frame header confirms.
 const MAX_RECORD_FILE_BYTES: u64 = 64 << 20;
-const SECTOR_BYTES: u64 = 512;
 
 #[derive(Default)]
 struct FileLengths {
@@ -321,65 +320,9 @@ impl Directory {
     pub fn write_payload(&self, id: &FileId, payload: &[u8]) -> Result<()> {
         check_size("a record", payload.len() as u64, u32::MAX.into())?;
         let bytes = format::encode_record(&self.get_preamble(id), payload);
-        self.commit_record(self.stage_file(id, &[&bytes])?)
-    }
-
-    /// Like [`write_record`](Self::write_record). On a full disk it consumes the file `reserve_id`: it overwrites and
-    /// renames that file, because another writer could take the space that a removal frees. Without that file it
-    /// overwrites the record.
-    pub fn write_record_with_reserve(
-        &self,
-        id: &FileId,
-        reserve_id: &FileId,
-        value: &impl Serialize,
-    ) -> Result<()> {
-        let error = match self.write_record(id, value) {
-            Err(error) if error.is_disk_full() => error,
-            result => return result,
-        };
-        let bytes = format::encode_record(&self.get_preamble(id), &format::encode_value(value));
-        let Some(file) = self.open_file(reserve_id, OpenMode::ReadWrite)? else {
-            return self.overwrite_record(id, &bytes)?.ok_or(error);
-        };
-        let length = bytes.len() as u64;
-        let staged_file = StagedFile { directory: self, id, path: Some(self.get_path(reserve_id)), length };
-        self.record_length(reserve_id, None);
-        if file
-            .write_bytes(0, &bytes)
-            .and_then(|()| file.set_length(length))
-            .and_then(|()| file.sync_data())
-            .is_ok()
-        {
-            return self.commit_record(staged_file);
-        }
-        // A copy-on-write file system needs free space for an overwrite too.
-        drop((file, staged_file));
-        self.write_record(id, value)
-    }
-
-    /// Replaces the intact record `id` by `bytes` in place, which needs no free space. Returns `None` unless both fit in
-    /// one sector, which a disk writes atomically.
-    fn overwrite_record(&self, id: &FileId, bytes: &[u8]) -> Result<Option<()>> {
-        ownership::write_pending_format(self)?;
-        let Some(file) = self.open_file(id, OpenMode::ReadWrite)? else { return Ok(None) };
-        let length = file.get_length()?.max(bytes.len() as u64);
-        if length > SECTOR_BYTES || !self.has_intact_record(id)? {
-            return Ok(None);
-        }
-        // Bytes after a record are ignored, so the file is valid after each step.
-        file.set_length(length)?;
-        file.sync_data()?;
-        self.record_length(id, Some(length));
-        file.write_bytes(0, bytes)?;
-        file.sync_data().map(Some)
-    }
-
-    fn commit_record(&self, staged_file: StagedFile) -> Result<()> {
-        let id = staged_file.id;
-        if matches!(
-            id.kind,
-            FileKind::Identity | FileKind::State | FileKind::HeaderTip | FileKind::Certificates
-        ) && self.faults.contains_file(id)
+        let staged_file = self.stage_file(id, &[&bytes])?;
+        if matches!(id.kind, FileKind::Identity | FileKind::HeaderTip | FileKind::Certificates)
+            && self.faults.contains_file(id)
         {
             self.preserve_record(id)?;
         }
@@ -450,7 +393,7 @@ impl Directory {
     fn create_path(&self, id: &FileId, path: PathBuf, mode: OpenMode) -> Result<File> {
         self.check_writable()?;
         if id.kind != FileKind::Format {
-            ownership::write_pending_format(self)?;
+            migrate::write_pending_format(self)?;
         }
         let handle = self.file_system.open_file(&path, mode);
         Ok(self.wrap_handle(handle.map_err(map_io_error("create", &path))?, id, path))

@@ -3,11 +3,8 @@
 //! ```text
 //! format                     the genesis to which the directory belongs      record
 //! identity.key               the node's secret key                           record
-//! state                      slice id, verified epochs, saved epochs         record
-//! state.reserve              disk space for a replacement of `state`         zeros
-//! holdings                   a copy of `blobs/holdings`                      record
+//! superblock, .1, .2         the node's state, and what it must hold         record
 //! blobs/<name>               the node's own state, such as the address book  record
-//! blobs/no-rollback.tmp      a marker that release 0.1.0 removes             empty
 //! headers/<pack>.pack        closed header segments                          frame log
 //! headers/epochs             epoch summaries                                 frame log
 //! headers/tip                the open header segment                         record
@@ -31,7 +28,8 @@
 pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
 pub(crate) const SUBDIRECTORIES: [&str; 4] = ["blobs", "headers", "raw", "slices"];
 
-/// The discriminants are part of the format.
+/// The discriminants are part of the format. Only the migration uses `State`, `StateReserve`, `HoldingsCopy` and
+/// `RollbackMarker`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum FileKind {
     Format = 0,
@@ -86,7 +84,8 @@ impl FileKind {
 
     /// The records that identify a directory. Every release accepts any of them in place of a lost `format`, so
     /// each carries the version of the directory.
-    pub const IDENTIFYING: [Self; 4] = [Self::Format, Self::Identity, Self::State, Self::HeaderTip];
+    pub const IDENTIFYING: [Self; 5] =
+        [Self::Format, Self::Identity, Self::Superblock, Self::State, Self::HeaderTip];
 
     /// Returns the subdirectory, and the file name or, after a dot, the extension of numbered files.
     fn get_location(self) -> (&'static str, &'static str) {

@@ -27,7 +27,7 @@ pub use crate::headers::{segment::HeaderSegment, tip::HeaderTip};
 pub use crate::slice_file::SliceIndex;
 
 /// The version of the data directory. It rises whenever an earlier release would misread the directory.
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;
 /// The encoded length of a [`Preamble`].
 pub const PREAMBLE_BYTES: usize = 28;
 /// The encoded length of a [`FrameHeader`].

@@ -84,9 +84,8 @@ impl Store {
         for name in self.node_state.list_blob_names()? {
             report.collect_damage(self.node_state.scrub_blob(&name))?;
         }
-        report.collect_damage(self.read_holdings_copy())?;
         self.check_files_beyond_headers(&mut report)?;
-        for loss in self.list_losses().into_iter().chain(self.list_deleted_records()?) {
+        for loss in self.list_losses().into_iter().chain(self.list_deleted_records()) {
             if report.damage.iter().all(|damage| damage.path != loss.path) {
                 report.damage.push(loss);
             }
@@ -107,7 +106,6 @@ impl Store {
             report.collect_damage(self.repairs.scrub_file(epoch))?;
             report.collect_damage(self.read_manifest(epoch))?;
             self.check_drafts(epoch, report)?;
-            self.record_sealed_epoch_count(epoch)?;
             report.collect_damage(self.scrub_slice(epoch))?;
         }
         Ok(())

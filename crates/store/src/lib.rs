@@ -15,6 +15,7 @@ mod frame_log;
 mod headers;
 mod integrity;
 mod log_set;
+mod migrate;
 mod monitored_file_system;
 mod node_state;
 mod options;

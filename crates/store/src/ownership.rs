@@ -4,9 +4,7 @@
 //! format   record: | chain id | epoch_bytes | symbol_count | slice_count | (key, value)* of the genesis |
 //! ```
 //!
-//! Crash behavior: `format` is the first file of a directory, and is durable before any other is created. A
-//! migration replaces it first, so an earlier release refuses the directory before any other file is created or
-//! replaced.
+//! Crash behavior: `format` is the first file of a directory, and is durable before any other is created.
 
 use std::any::Any;
 use std::io;
@@ -20,7 +18,6 @@ use crate::error::{
     ignore_unwritable, map_io_error,
 };
 use crate::file_id::{FileId, FileKind};
-use crate::file_system::OpenMode;
 use crate::format::{self, FORMAT_VERSION, FormatError, Preamble};
 
 /// What a new directory may contain: a mount point's entry, and the remains of an interrupted creation.
@@ -87,53 +84,6 @@ pub(crate) fn claim_directory(directory: &Directory, genesis: &Genesis) -> Resul
     check_empty(directory)?;
     sync_parent(directory)?;
     directory.write_record(&id, &expected).map(|()| None)
-}
-
-/// Raises the version of the identifying records, which is all that version 2 changes. It continues an interrupted
-/// migration. A node must start on a full disk, so the migration needs no free space or waits for it.
-pub(crate) fn migrate_directory(directory: &Directory) -> Result<()> {
-    for id in FileKind::IDENTIFYING.map(FileId::from) {
-        let (preamble, Ok(Some(bytes))) =
-            (directory.get_preamble(&id), catch_damage(directory.read_file(&id))?)
-        else {
-            continue;
-        };
-        if !bytes.starts_with(&preamble.encode())
-            && let Ok(payload) = format::parse_record(&bytes, &preamble)
-        {
-            if id.kind != FileKind::Format {
-                // These records can wait for the next start.
-                _ = directory.write_payload(&id, payload);
-                continue;
-            }
-            *directory.pending_format.lock() = Some(payload.to_vec());
-            match write_pending_format(directory) {
-                // A copy-on-write file system needs free space for an overwrite too.
-                Err(error) if error.is_disk_full() => {
-                    tracing::warn!("the migration waits for free space: {error}");
-                    return Ok(());
-                }
-                result => result?,
-            }
-        }
-    }
-    Ok(())
-}
-
-/// Writes `format` with the current version, if the migration has not done so yet.
-pub(crate) fn write_pending_format(directory: &Directory) -> Result<()> {
-    let (id, mut pending_payload) = (FileKind::Format.into(), directory.pending_format.lock());
-    if let Some(payload) = &*pending_payload
-        && let Err(error) = directory.write_payload(&id, payload)
-    {
-        // If this write is torn, the other identifying records replace `format`.
-        let file = directory.open_file(&id, OpenMode::ReadWrite)?.ok_or(error)?;
-        file.write_bytes(0, &format::encode_record(&directory.get_preamble(&id), payload))?;
-        file.sync_data()?;
-        ignore_media_error(directory.sync_subdirectory(id.kind))?;
-    }
-    *pending_payload = None;
-    Ok(())
 }
 
 /// Makes the entry of a new directory durable, unless the parent is unreadable or read-only. Journaling file

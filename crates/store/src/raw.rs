@@ -40,7 +40,8 @@ pub(crate) struct RawStore {
     logs: LogSet,
     /// Never locked during I/O.
     held_heights: RwLock<RangeSet<u64>>,
-    lost_heights: Mutex<RangeSet<u64>>,
+    /// These heights, and the held ones, are required until their epoch is pruned.
+    required_heights: Mutex<RangeSet<u64>>,
     /// The epochs that have lost a body since they were last read in full.
     pub suspect_epochs: Mutex<BTreeSet<u64>>,
     /// Complete epochs that get their marker at the next sync.
@@ -63,7 +64,7 @@ impl RawStore {
             directory,
             headers,
             held_heights: RwLock::default(),
-            lost_heights: Mutex::default(),
+            required_heights: Mutex::default(),
             suspect_epochs: Mutex::default(),
             unmarked_epochs: Mutex::default(),
             unverified_epochs: Mutex::default(),
@@ -80,7 +81,7 @@ impl RawStore {
             }
         }
         let orphaned_epochs = markers.iter().filter_map(|&epoch| store.headers.get_epoch(epoch).ok());
-        store.lost_heights.lock().extend(orphaned_epochs.map(|epoch| epoch.get_heights()));
+        store.required_heights.lock().extend(orphaned_epochs.map(|epoch| epoch.get_heights()));
         if store.directory.is_writable() && !markers.is_empty() {
             for epoch in markers {
                 store.directory.remove_file(&FileId::new(FileKind::RawMarker, epoch))?;
@@ -111,21 +112,22 @@ impl RawStore {
         Ok(())
     }
 
-    /// Returns the bodies that damage has removed, and that were neither stored again nor pruned.
+    pub fn get_required_heights(&self) -> RangeSet<u64> {
+        &*self.held_heights.read() | &*self.required_heights.lock()
+    }
+
+    /// Returns the required bodies that are not held.
     pub fn get_lost_heights(&self) -> RangeSet<u64> {
-        let (held_heights, mut lost_heights) = (self.held_heights.read(), self.lost_heights.lock());
-        *lost_heights = lost_heights.iter().flat_map(|heights| held_heights.gaps(heights)).collect();
-        lost_heights.clone()
+        let held_heights = self.held_heights.read();
+        self.required_heights.lock().iter().flat_map(|heights| held_heights.gaps(heights)).collect()
     }
 
-    /// Counts the bodies of `heights` as lost, unless they are held.
-    pub fn mark_lost(&self, heights: Range<u64>) {
-        self.lost_heights.lock().extend(Some(heights).filter(|heights| !heights.is_empty()));
+    pub fn require_heights(&self, heights: &RangeSet<u64>) {
+        self.required_heights.lock().extend(heights.iter().cloned());
     }
 
-    /// Stops counting the bodies of `heights` as lost, because they were never stored.
-    pub fn unmark_lost(&self, heights: &RangeSet<u64>) {
-        heights.iter().for_each(|heights| self.lost_heights.lock().remove(heights.clone()));
+    pub fn release_heights(&self, heights: &RangeSet<u64>) {
+        heights.iter().for_each(|heights| self.required_heights.lock().remove(heights.clone()));
     }
 
     /// Drops the bodies of `epoch` from the held set if their file was deleted or truncated, and repairs the frame
@@ -188,7 +190,7 @@ impl RawStore {
         self.directory.remove_file(&FileId::new(FileKind::RawMarker, epoch))?;
         // The heights leave the held set first, so that concurrent reads do not report damage.
         let heights = self.headers.get_epoch_heights(epoch);
-        self.lost_heights.lock().remove(heights.clone());
+        self.required_heights.lock().remove(heights.clone());
         let removed_heights: Vec<_> = {
             let mut held_heights = self.held_heights.write();
             let removed_heights = held_heights.overlapping(&heights).cloned().collect();
@@ -250,16 +252,16 @@ impl RawStore {
         Ok(())
     }
 
-    /// Counts the bodies of `heights` as lost, unless they read back. An open indexes a damaged payload too.
-    pub fn restore_losses(&self, heights: Range<u64>) -> Result<()> {
-        self.mark_lost(heights.clone());
-        let indexed_heights = &self.get_held_heights() & &RangeSet::from_iter([heights.clone()]);
-        self.held_heights.write().remove(heights);
-        let epochs =
-            indexed_heights.into_iter().flatten().filter_map(|height| self.headers.find_epoch_index(height));
-        for epoch in BTreeSet::from_iter(epochs) {
-            self.unmarked_epochs.lock().remove(&epoch);
-            self.hold_verified_bodies(epoch, &*self.logs.get_log(epoch)?)?;
+    /// Keeps only those bodies of `epochs` in the held set that read back. An open indexes a damaged payload too.
+    pub fn verify_logs(&self, epochs: &RangeSet<u64>) -> Result<()> {
+        let (held_heights, pool) = (self.get_held_heights(), BufferPool::for_single_buffer());
+        for epoch in
+            self.directory.list_indices(FileKind::RawLog).into_iter().filter(|epoch| epochs.contains(epoch))
+        {
+            for height in self.get_stored_heights(epoch).filter(|height| held_heights.contains(height)) {
+                _ = catch_damage(self.read_body(height, &pool))?;
+            }
+            self.suspect_epochs.lock().remove(&epoch);
         }
         Ok(())
     }
@@ -328,7 +330,6 @@ impl RawStore {
             self.unverified_epochs.lock().insert(epoch, last.end);
         }
         if log.has_lost_frames() {
-            self.lost_heights.lock().extend(keys.gaps(&heights));
             damage.push(Damage {
                 path: self.directory.get_path(&FileId::new(FileKind::RawLog, epoch)),
                 cause: FormatError::MissingFrame,
@@ -393,7 +394,7 @@ impl RawStore {
                 log.get_keys().gaps(&self.get_stored_heights(epoch)).collect();
             let lost_heights: Vec<_> = held_heights.intersection(&absent_heights).collect();
             lost_heights.iter().for_each(|range| held_heights.remove(range.clone()));
-            self.lost_heights.lock().extend(lost_heights.clone());
+            self.required_heights.lock().extend(lost_heights.clone());
             lost_heights
         };
         let Some((first, last)) = lost_heights.first().zip(lost_heights.last()) else {

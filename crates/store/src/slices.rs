@@ -14,8 +14,8 @@ use crate::error::{LostData, Result, StoreError, catch_damage};
 use crate::file_cache::FileCache;
 use crate::file_id::{FileId, FileKind};
 use crate::format::{self, FormatError};
-use crate::node_state::NodeStateStore;
 use crate::slice_file::{SliceFile, SliceIndex};
+use crate::superblock::SuperblockStore;
 
 /// The number of epochs that can be written in parallel.
 pub(crate) const WRITE_LOCK_COUNT: usize = 32;
@@ -25,7 +25,7 @@ const SLICE_ID_SAMPLE_COUNT: usize = 8;
 
 pub(crate) struct SliceStore {
     directory: Arc<Directory>,
-    node_state: Arc<NodeStateStore>,
+    superblock: Arc<SuperblockStore>,
     kind: FileKind,
     cache: FileCache<SliceFile>,
     /// The epochs whose file is durable. Never locked during I/O.
@@ -38,14 +38,14 @@ pub(crate) struct SliceStore {
 impl SliceStore {
     pub fn open(
         directory: Arc<Directory>,
-        node_state: Arc<NodeStateStore>,
+        superblock: Arc<SuperblockStore>,
         kind: FileKind,
         max_open_count: usize,
     ) -> Self {
         let epochs = directory.list_indices(kind);
         Self {
             directory,
-            node_state,
+            superblock,
             kind,
             cache: FileCache::new(max_open_count),
             held_epochs: RwLock::new(epochs.into_iter().map(|epoch| epoch..epoch + 1).collect()),
@@ -135,7 +135,7 @@ impl SliceStore {
             let id = FileId::new(self.kind, epoch);
             let file = SliceFile::open(&self.directory, &id)?;
             let (found, expected) =
-                (file.index.slice_id, self.node_state.inspect_state(|state| state.slice_id));
+                (file.index.slice_id, self.superblock.inspect(|superblock| superblock.slice_id));
             if found != expected {
                 return Err(self
                     .directory

@@ -105,7 +105,7 @@ fn check_fixture(fixture_path: &Path) {
     }
     drop(node);
 
-    for name in ["data/format", "data/identity.key", "data/state", "data/headers/tip"] {
+    for name in ["data/format", "data/identity.key", "data/superblock", "data/headers/tip"] {
         assert_eq!(Preamble::parse(&workspace.read_file(name)).unwrap().version, FORMAT_VERSION, "{name}");
     }
     assert_eq!(run_command(&workspace, "verify --data-dir data"), report);

@@ -39,15 +39,24 @@ pub(super) struct StreamQuery {
     follow: bool,
 }
 
-impl From<StreamError> for ApiError {
-    fn from(error: StreamError) -> Self {
-        match error {
-            StreamError::AboveTip { next_height, .. } => {
-                Self::new(StatusCode::NOT_FOUND, error).with_next_height(next_height)
-            }
-            _ => Self::new(StatusCode::SERVICE_UNAVAILABLE, error),
-        }
-    }
+/// Only a ready node declares a block absent. Any other may be catching up on a replaced or outdated disk.
+async fn convert_error<T>(node: &NodeHandle, result: Result<T, StreamError>) -> Result<T, ApiError> {
+    let error = match result {
+        Ok(value) => return Ok(value),
+        Err(error) => error,
+    };
+    let StreamError::AboveTip { height, next_height } = error else {
+        return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, error));
+    };
+    // The block may have arrived between `result` and the readiness.
+    let is_absent = node.get_status().await?.protocol.ready
+        && matches!(node.load_body_info(height).await, Err(StreamError::AboveTip { .. }));
+    let error = if is_absent {
+        ApiError::new(StatusCode::NOT_FOUND, error)
+    } else {
+        ApiError::new(StatusCode::SERVICE_UNAVAILABLE, format!("the node is not ready, and {error}"))
+    };
+    Err(error.with_next_height(next_height))
 }
 
 /// A request for the block at the `{height}` of its path, with its record loaded.
@@ -64,7 +73,8 @@ impl FromRequestParts<NodeHandle> for RecordRequest {
         let Path(height) = Path::from_request_parts(parts, node).await?;
         let connection: Connection = parts.extensions.get().cloned().expect("serve_connection adds it");
         let guard = connection.create_reader_guard()?;
-        Ok(Self { record: LoadedRecord::load(node.clone(), height).await?, connection, _guard: guard })
+        let record = convert_error(node, LoadedRecord::load(node.clone(), height).await).await?;
+        Ok(Self { record, connection, _guard: guard })
     }
 }
 
@@ -118,7 +128,7 @@ pub(super) async fn stream_blocks(
     let guard = connection.create_reader_guard()?;
     if until == Some(from) {
         if !follow {
-            node.load_body_info(from).await?;
+            convert_error(&node, node.load_body_info(from).await).await?;
         }
         let body = spawn_body(async move |sender| {
             let record = LoadedRecord::wait_for_record(node, from).await?;
@@ -127,14 +137,15 @@ pub(super) async fn stream_blocks(
         });
         return Ok((STREAM_HEADERS, body));
     }
-    let mut pieces = match node.open_stream(from, until, follow).await {
+    let result = match node.open_stream(from, until, follow).await {
         Err(StreamError::LimitReached { .. }) => {
             node.read_limits.stream_contention.notify_waiters();
             sleep(STREAM_CLOSE_TIME).await;
-            node.open_stream(from, until, follow).await?
+            node.open_stream(from, until, follow).await
         }
-        result => result?,
+        result => result,
     };
+    let mut pieces = convert_error(&node, result).await?;
     let body = spawn_body(async move |sender| {
         let (_guard, contention) = (guard, &node.read_limits.stream_contention);
         loop {

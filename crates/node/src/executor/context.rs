@@ -108,8 +108,6 @@ impl Context {
         options: ExecutorOptions,
         report: Box<dyn Fn(Report) + Send + Sync>,
     ) -> Self {
-        // A node must start on a full disk too. The maintenance tries again.
-        _ = store.allocate_reserve();
         let is_linked = store.find_unlinked_pin().is_none();
         let published = Mutex::new(Published {
             next_height: if is_linked { store.get_next_height() } else { 0 },

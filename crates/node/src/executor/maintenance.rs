@@ -87,7 +87,6 @@ pub(super) fn run_maintenance(context: &Arc<Context>, stop_signal: &Receiver<()>
         }
         if is_recovery_due {
             context.finish_background_task("recovery of unreadable files", context.store.recover_files());
-            _ = context.store.allocate_reserve();
             recover_at = Instant::now() + RECOVERY_INTERVAL;
         }
         let has_submissions = context.has_submissions.load(Ordering::Relaxed);

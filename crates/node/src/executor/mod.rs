@@ -49,7 +49,7 @@ use std::sync::{Arc, mpsc};
 
 use cistern_code::BufferPool;
 use cistern_ledger::{CHECKPOINT_INTERVAL, Genesis};
-use cistern_protocol::{Outcome, SliceOffers, StreamId};
+use cistern_protocol::{Outcome, StreamId};
 use cistern_store::Store;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -171,12 +171,10 @@ impl Executor {
     pub fn submit_blocks(
         &self,
         records: impl Read + Seek + Send + 'static,
-        offers: SliceOffers,
         reply: impl FnOnce(Result<u64, SubmitError>) + Send + 'static,
     ) {
-        self.context.spawn_task(&self.chain_worker, move |context| {
-            reply(submit::submit_blocks(context, records, &offers))
-        });
+        self.context
+            .spawn_task(&self.chain_worker, move |context| reply(submit::submit_blocks(context, records)));
     }
 
     /// Calls `reply` with the length and the location of the body at `height`.

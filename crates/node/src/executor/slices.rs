@@ -86,10 +86,7 @@ pub(super) fn write_slice(
 pub(super) fn prune_epoch(store: &Store, proof: SavedProof) -> Result<(), StoreError> {
     let epoch = proof.get_epoch();
     // `Job::MarkSaved` may still be queued on another thread, and nothing proves a pruned epoch saved again.
-    let result = store.mark_epoch_for_pruning(epoch).and_then(|()| store.prune_epoch(epoch));
-    // Downloads are about to take the freed space. If this fails, the maintenance tries again.
-    _ = store.allocate_reserve();
-    result
+    store.mark_epoch_for_pruning(epoch).and_then(|()| store.prune_epoch(epoch))
 }
 
 /// Adds the first of `droplets` that fit under the storage cap to the stored slice, and returns their number.

@@ -15,7 +15,7 @@ use cistern_node::SubmitError;
 use cistern_node::internal::{Executor, ExecutorOptions, Report};
 use cistern_protocol::{
     BlockOrigin, CertificateOutcome, ConnectionId, Inventory, Job, JobError, LocalError, Outcome,
-    OutputNeeds, Refusal, Request, RequestId, SliceOffers, StreamId,
+    OutputNeeds, Refusal, Request, RequestId, StreamId,
 };
 use cistern_store::file_system::{FileHandle, FileSystem, OpenMode, OsFileSystem};
 use cistern_store::{Store, StoreOptions};
@@ -88,8 +88,6 @@ pub struct Harness {
     pub next_height: u64,
     pub epochs: Vec<EpochSummary>,
     pub inventory: Inventory,
-    /// What peers offer at the next submission.
-    pub offers: SliceOffers,
     pub output_needs: Option<OutputNeeds>,
     pub has_lost_certificates: bool,
     pub first_missing_certificate: Option<u64>,
@@ -117,7 +115,7 @@ impl Harness {
         let pool = BufferPool::with_epoch_bytes(genesis.coding.epoch_bytes);
         let (executor, reports) =
             start_executor(genesis, &store, &pool, decode_budget_bytes, &scratch_directory, None);
-        let (epochs, inventory, offers, fatal_errors) = Default::default();
+        let (epochs, inventory, fatal_errors) = Default::default();
         Self {
             executor,
             store,
@@ -127,7 +125,6 @@ impl Harness {
             next_height: 0,
             epochs,
             inventory,
-            offers,
             output_needs: None,
             has_lost_certificates: false,
             first_missing_certificate: None,
@@ -240,9 +237,8 @@ impl Harness {
 
     pub fn submit_blocks(&mut self, records: Vec<u8>) -> Result<u64, SubmitError> {
         let (sender, receiver) = mpsc::channel();
-        self.executor.submit_blocks(std::io::Cursor::new(records), self.offers.clone(), move |result| {
-            sender.send(result).unwrap()
-        });
+        self.executor
+            .submit_blocks(std::io::Cursor::new(records), move |result| sender.send(result).unwrap());
         let result = receiver.recv_timeout(REPORT_TIMEOUT).unwrap();
         while let Ok(report) = self.reports.try_recv() {
             assert!(self.apply_report(report).is_none());

@@ -89,6 +89,20 @@ impl Importer {
         fs::write(path, bytes).unwrap();
     }
 
+    /// Without its superblock a directory requires every body, so an import keeps them.
+    fn assert_holds_all_raw(&self) {
+        self.assert_holds_prefix(
+            BLOCK_COUNT,
+            &Vec::from_iter(self.chain.epochs.iter().map(|epoch| epoch.last_height)),
+        );
+    }
+
+    fn destroy_superblock(&self) {
+        for name in ["superblock", "superblock.1", "superblock.2"] {
+            fs::write(self.data_directory.path().join(name), "").unwrap();
+        }
+    }
+
     fn open_store(&self) -> Store {
         Store::open_read_only(&self.data_directory, &self.chain.genesis).unwrap()
     }
@@ -529,26 +543,26 @@ fn inputs_restore_the_damaged_headers_and_the_slice_of_a_raw_epoch() {
 fn repeated_import_restores_the_verified_marks_of_whole_epochs() {
     let importer = Importer::new();
     importer.import_range(0..BLOCK_COUNT).unwrap();
-    importer.invert_middle_byte("state");
+    importer.destroy_superblock();
     importer.import_range(1..BLOCK_COUNT).unwrap();
     assert_eq!(Vec::from_iter(importer.open_store().get_verified_epochs()), Vec::from_iter(Some(1..3)));
     importer.import_range(0..BLOCK_COUNT).unwrap();
     assert_eq!(Vec::from_iter(importer.open_store().get_verified_epochs()), Vec::from_iter(Some(0..3)));
-    importer.assert_holds_prefix(BLOCK_COUNT, &[]);
+    importer.assert_holds_all_raw();
 }
 
 #[test]
 fn import_marks_the_equal_slices_of_an_earlier_release_as_verified() {
     let importer = Importer::new();
     importer.import_range(0..BLOCK_COUNT).unwrap();
-    importer.invert_middle_byte("state");
+    importer.destroy_superblock();
     // Commit ddf3207 records no epoch ids, so its slices are unchecked.
     let blob_paths = fs::read_dir(importer.data_directory.path().join("blobs")).unwrap();
     (blob_paths.map(|entry| entry.unwrap().path()))
         .filter(|path| path.to_string_lossy().contains("epoch-ids-"))
         .for_each(|path| fs::remove_file(path).unwrap());
     importer.import_range(0..BLOCK_COUNT).unwrap();
-    importer.assert_holds_prefix(BLOCK_COUNT, &[]);
+    importer.assert_holds_all_raw();
 }
 
 /// The headers below height 769 are damaged, and the current validators certify those from height 600 on.

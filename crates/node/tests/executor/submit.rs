@@ -1,11 +1,9 @@
 //! What a submission stores, and where it tells the ledger to continue.
 
-use std::ops::Range;
-
 use cistern_ledger::ChainParameters;
 use cistern_ledger::reference::ChainBuilder;
 use cistern_node::SubmitError;
-use cistern_protocol::{BlockOrigin, Job, SliceOffers};
+use cistern_protocol::{BlockOrigin, Job};
 use cistern_store::Store;
 use rangemap::RangeSet;
 
@@ -23,11 +21,6 @@ fn create_pruned_node(chain: &Chain) -> Harness {
     harness
 }
 
-fn create_offers(slice_count: u32, epochs: Range<u64>) -> SliceOffers {
-    let epochs = RangeSet::from_iter(Some(epochs));
-    SliceOffers { epochs_by_slice: (0..slice_count).map(|slice| (slice, epochs.clone())).collect() }
-}
-
 #[test]
 fn next_height_is_the_first_missing_body_and_not_the_first_missing_header() {
     let chain = Chain::new();
@@ -43,10 +36,9 @@ fn next_height_is_the_first_missing_body_and_not_the_first_missing_header() {
 }
 
 #[test]
-fn ledger_that_obeys_next_height_restores_every_lost_epoch_although_liars_offer_it() {
+fn ledger_that_obeys_next_height_restores_every_lost_epoch() {
     let chain = Chain::new();
     let mut harness = create_pruned_node(&chain);
-    harness.offers = create_offers(chain.genesis.coding.slice_count, 0..3);
     // The first epoch arrives from a peer, so no submission clears the mark of the second.
     let heights = chain.epochs[0].get_heights();
     harness.store_bodies(heights.clone(), chain.concatenate_bodies(heights)).unwrap();
@@ -61,14 +53,12 @@ fn ledger_that_obeys_next_height_restores_every_lost_epoch_although_liars_offer_
 }
 
 #[test]
-fn ledger_at_the_tip_is_sent_back_only_to_a_partial_epoch_that_peers_do_not_offer() {
+fn repeated_pruned_block_does_not_send_the_ledger_at_the_tip_back() {
     let chain = Chain::new();
     let mut harness = create_pruned_node(&chain);
     let tip_records = chain.encode_stream(BLOCK_COUNT - 10..BLOCK_COUNT);
     assert_eq!(harness.submit_blocks(tip_records.clone()), Ok(BLOCK_COUNT));
-    harness.submit_blocks(chain.encode_stream(0..10)).unwrap();
-    assert_eq!(harness.submit_blocks(tip_records.clone()), Ok(10));
-    harness.offers = create_offers(chain.genesis.coding.min_saved_slices, 0..3);
+    assert_eq!(harness.submit_blocks(chain.encode_stream(0..10)), Ok(10));
     assert_eq!(harness.submit_blocks(tip_records), Ok(BLOCK_COUNT));
 }
 
@@ -86,7 +76,7 @@ fn submission_of_several_groups_is_stored_whole_and_may_not_skip_between_them() 
 }
 
 #[test]
-fn ledger_is_sent_back_to_a_damaged_body_although_liars_offer_its_epoch() {
+fn ledger_is_sent_back_to_a_damaged_body_although_its_epoch_has_a_slice() {
     let chain = Chain::new();
     let mut harness = Harness::with_blocks(&chain);
     let epoch_count = harness.store.get_epoch_count();
@@ -95,6 +85,5 @@ fn ledger_is_sent_back_to_a_damaged_body_although_liars_offer_its_epoch() {
     harness.store.check_integrity().unwrap();
     let lost_height = harness.store.get_lost_raw_heights().first().unwrap().start;
     assert!(harness.store.find_epoch(lost_height).is_some());
-    harness.offers = create_offers(chain.genesis.coding.slice_count, 0..epoch_count);
     assert_eq!(harness.submit_blocks(chain.encode_stream(BLOCK_COUNT - 1..BLOCK_COUNT)), Ok(lost_height));
 }

@@ -264,7 +264,9 @@ async fn signatures_of_other_manifests_do_not_displace_a_draft() {
 async fn slices_without_marks_or_manifests_do_not_count_as_copied() {
     let signed = SignedNetwork::new();
     stop_node(signed.start_holder(1).await).await;
-    fs::write(signed.network.directory.path().join("1/state"), "damaged").unwrap();
+    for name in ["1/superblock", "1/superblock.1", "1/superblock.2"] {
+        fs::write(signed.network.directory.path().join(name), "damaged").unwrap();
+    }
     let node = signed.network.start_node(1, &[]).await;
     let status = wait_until(&node.get_handle(), |status| status.protocol.ready).await.protocol;
     assert_eq!(

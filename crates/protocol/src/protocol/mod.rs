@@ -4,7 +4,6 @@ mod coverage;
 mod demand;
 mod dispatch;
 mod drain;
-mod offers;
 pub(crate) mod plan;
 mod report;
 pub(crate) mod status;
@@ -16,7 +15,6 @@ use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use self::demand::{PeerDemand, PeerNeed};
-pub use self::offers::SliceOffers;
 use self::plan::Planner;
 use crate::durability::coverage::Coverage;
 use crate::durability::{Drain, Postponement, Pruner, Retention, Saver};

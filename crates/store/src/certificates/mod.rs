@@ -5,11 +5,11 @@
 //! headers/certificate-summaries     record: (interval, file length, summary)*
 //! ```
 //!
-//! Crash behavior: each file is replaced atomically and durably. The summaries only save time: opening reads every
-//! file whose length differs from its entry, and any later read corrects an entry.
+//! Crash behavior: each file is replaced atomically and durably. Opening reads every file whose length differs from its
+//! summary, and requires the heights of that summary. Any later read corrects a summary.
 
-mod losses;
 mod record;
+mod required;
 mod salvage;
 mod verification;
 
@@ -22,7 +22,6 @@ use cistern_ledger::Certificate;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 
-pub(crate) use self::losses::PresumedLoss;
 pub(crate) use self::record::ENTRY_OVERHEAD_BYTES;
 pub use self::record::IntervalRecord;
 use crate::directory::Directory;
@@ -41,8 +40,7 @@ struct Summaries {
     /// The length and the summary of each file.
     entries: BTreeMap<u64, (u64, IntervalSummary)>,
     /// The heights that were ever held, for the intervals that lack some or whose summary is not saved.
-    expected_heights: BTreeMap<u64, HeightMask>,
-    presumed_losses: BTreeMap<u64, PresumedLoss>,
+    required_heights: BTreeMap<u64, HeightMask>,
     /// The intervals whose file may have certificates of another branch.
     unverified_intervals: RangeSet<u64>,
     changed_intervals: BTreeSet<u64>,
@@ -71,7 +69,7 @@ impl CertificateFiles {
     pub fn open(directory: Arc<Directory>, damage: &mut Vec<Damage>) -> Self {
         let saved = directory.read_record(&FileKind::CertificateSummaries.into());
         let mut entries: BTreeMap<u64, (u64, IntervalSummary)> = saved.ok().flatten().unwrap_or_default();
-        let expected_heights = entries
+        let required_heights = entries
             .extract_if(.., |&interval, entry| {
                 directory.get_file_length(&get_file_id(interval)) != Some(entry.0)
             })
@@ -79,7 +77,7 @@ impl CertificateFiles {
             .collect();
         let changed_intervals = entries.keys().copied().collect();
         let summaries =
-            Mutex::new(Summaries { entries, expected_heights, changed_intervals, ..Summaries::default() });
+            Mutex::new(Summaries { entries, required_heights, changed_intervals, ..Summaries::default() });
         let (write_lock, large_read_lock, verification_lock, recent_records) = Default::default();
         let files =
             Self { directory, summaries, write_lock, large_read_lock, verification_lock, recent_records };
@@ -270,8 +268,8 @@ impl CertificateFiles {
         let mut summaries = self.summaries.lock();
         if summaries.entries.get(&interval).copied().unwrap_or_default() != entry {
             let heights = summaries.get_held_heights(interval) | summary.raw_heights | summary.coded_heights;
-            let expected = summaries.expected_heights.entry(interval).or_default();
-            *expected = *expected | heights;
+            let required = summaries.required_heights.entry(interval).or_default();
+            *required = *required | heights;
             summaries.entries.insert(interval, entry);
             summaries.changed_intervals.insert(interval);
             summaries.unsaved_count += 1;

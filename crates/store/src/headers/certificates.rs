@@ -46,12 +46,6 @@ impl HeaderStore {
         })
     }
 
-    /// Returns a lower bound on the certificates that the damaged file of `interval` had, and whether that is the stored
-    /// count of its raw ones. It needs a header after the interval's checkpoint.
-    pub fn count_damaged_certificates(&self, interval: u64) -> Result<(u32, bool)> {
-        Ok(self.certificates.count_former_heights(interval, self.load_verifier(interval)?))
-    }
-
     /// Returns a function that tells whether a certificate is valid for a height of `interval`.
     fn load_verifier(&self, interval: u64) -> Result<impl Fn(u64, Certificate) -> bool> {
         let (ledger, segment) = (&*self.genesis.ledger, self.read_segment(interval + 1)?);

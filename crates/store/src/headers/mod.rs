@@ -20,7 +20,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use bytes::Bytes;
 use cistern_code::EpochSummary;
 use cistern_code::certificates::get_interval;
 use cistern_ledger::{BlockId, Genesis, Header, VerifiedHeaders};
@@ -31,7 +30,7 @@ use self::segment::{HeaderSegment, get_segment_heights, split_heights};
 use self::tip::{ChainState, HeaderTip, PAGE_EPOCH_COUNT};
 use crate::certificates::CertificateFiles;
 use crate::directory::Directory;
-use crate::error::{Damage, LostData, Result, StoreError, catch_damage, ignore_media_error};
+use crate::error::{Damage, LostData, Result, StoreError, catch_damage};
 use crate::file_id::{FileId, FileKind};
 use crate::format::{self, FormatError};
 use crate::log_set::LogSet;
@@ -56,8 +55,6 @@ pub(crate) struct HeaderStore {
     pub lost_tip_height: Option<u64>,
     /// The open segment of the durable tip. It is the only durable copy of its headers until its pack is synced.
     durable_segment: Mutex<Option<Arc<HeaderSegment>>>,
-    /// A record that must be durable before the tip is replaced.
-    pending_record: Mutex<Option<(FileId, Bytes)>>,
     /// The headers of one segment, by height.
     cached_headers: Mutex<BTreeMap<u64, Header>>,
     /// Held while a reader has a large segment in memory.
@@ -83,7 +80,6 @@ impl HeaderStore {
             partial_segments: Mutex::default(),
             lost_tip_height: Some(0),
             durable_segment: Mutex::default(),
-            pending_record: Mutex::default(),
             cached_headers: Mutex::default(),
             large_segment_lock: Mutex::default(),
             append_lock: Mutex::default(),
@@ -198,7 +194,6 @@ impl HeaderStore {
         {
             return Ok(());
         }
-        self.save_pending_record()?;
         self.save_durable_segment(tip.open_segment.get_index())?;
         for page in *durable_page_count..tip.page_count {
             let epochs =
@@ -223,23 +218,6 @@ impl HeaderStore {
             && tip.open_segment.get_heights().end > next_height
         {
             self.directory.preserve_record(&id)?;
-        }
-        Ok(())
-    }
-
-    /// Writes the record `id` now or, if that fails, before the tip is replaced.
-    pub fn write_record_before_tip(&self, id: FileId, bytes: Bytes) -> Result<()> {
-        *self.pending_record.lock() = Some((id, bytes));
-        self.save_pending_record()
-    }
-
-    /// A media error must not fail every later sync.
-    fn save_pending_record(&self) -> Result<()> {
-        let mut record = self.pending_record.lock();
-        if let Some((id, bytes)) = &*record
-            && ignore_media_error(self.directory.write_record(id, bytes))?.is_some()
-        {
-            *record = None;
         }
         Ok(())
     }

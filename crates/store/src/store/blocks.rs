@@ -20,15 +20,11 @@ impl Store {
     /// from their start. The caller must have checked new and restored headers with [`link_headers`](Self::link_headers).
     pub fn append_headers(&self, headers: &VerifiedHeaders) -> Result<Vec<EpochSummary>> {
         self.directory.check_writable()?;
-        let next_height = self.get_next_height();
         let linked_pin = self.find_pin_linked_by(headers.get_heights().end);
         let epochs = self.headers.append_headers(headers, |epochs| {
             self.remove_stale_shards(headers.get_headers())?;
             self.remove_stale_epochs(epochs)
         })?;
-        if next_height < self.get_recorded_end_height() {
-            self.compare_recent_ids();
-        }
         if linked_pin.is_some() {
             self.hash_links.lock().linked_pin = linked_pin;
         }
@@ -138,10 +134,13 @@ impl Store {
             return Err(StoreError::MissingSlice { epoch });
         }
         // An earlier process may have renamed these files, and then failed to sync their directories.
-        for kind in [FileKind::Slice, FileKind::HeaderTip, FileKind::State] {
+        for kind in [FileKind::Slice, FileKind::HeaderTip, FileKind::Superblock] {
             self.directory.sync_subdirectory(kind)?;
         }
-        self.raw.remove_epoch(epoch)
+        self.raw.remove_epoch(epoch)?;
+        // This writes the marks that had to wait for free space. The next sync repeats a write that fails.
+        _ = self.superblock.repair_copies();
+        Ok(())
     }
 
     /// Checks the files of the stored headers among `heights`, and returns the first damage.

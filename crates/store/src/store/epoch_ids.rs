@@ -25,7 +25,13 @@ const PAGE_EPOCH_COUNT: u64 = 256;
 impl Store {
     /// Makes the headers and the id of the sealed `epoch` durable.
     pub(super) fn sync_epoch(&self, epoch: u64) -> Result<()> {
-        self.headers.sync_through(self.headers.get_epoch(epoch)?.last_height)?;
+        let last_height = self.headers.get_epoch(epoch)?.last_height;
+        self.headers.sync_through(last_height)?;
+        if last_height >= self.inspect_superblock(|superblock| superblock.required_header_count) {
+            let cursor = self.get_cursor();
+            self.headers.sync_through(cursor.next_height - 1)?;
+            self.superblock.update(|superblock| superblock.advance_tip(&cursor))?;
+        }
         let (page, _guard) = (epoch / PAGE_EPOCH_COUNT, self.epoch_id_lock.lock());
         let stored_ids = self.read_epoch_ids(page)?;
         let mut ids = Vec::from_iter(
@@ -109,9 +115,9 @@ impl Store {
 
     pub(super) fn remove_epoch_data(&self, epoch: u64) -> Result<()> {
         tracing::warn!(epoch, "removing the slice, manifest and marks that were stored for another branch");
-        self.node_state.update_state(|state| {
-            state.saved_epochs.remove(epoch..epoch + 1);
-            state.verified_epochs.remove(epoch..epoch + 1);
+        self.superblock.update(|superblock| {
+            superblock.saved_epochs.remove(epoch..epoch + 1);
+            superblock.verified_epochs.remove(epoch..epoch + 1);
         })?;
         self.repairs.remove_file(epoch)?;
         self.slices.remove_file(epoch)?;

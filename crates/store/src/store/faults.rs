@@ -1,28 +1,16 @@
 //! The calls of [`Store`] that tell damage from absence: blocks that it once held, and cannot return now.
-//!
-//! ```text
-//! blobs/lost-tip             | the header count that was once durable | why the chain is shorter |
-//! blobs/sealed-epoch-count   | the epoch count that the slices beyond lost headers have shown |
-//! ```
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use cistern_ledger::CHECKPOINT_INTERVAL;
 use rangemap::RangeSet;
-use serde::{Deserialize, Serialize};
 
-use super::{Store, read_blob_value};
-use crate::error::{Result, catch_damage};
+use super::Store;
+use crate::error::Result;
 use crate::file_id::FileKind;
-use crate::format;
-use crate::node_state::get_blob_id;
 use crate::pending_calls::{PendingCall, PendingCalls};
 
-const LOST_TIP_BLOB: &str = "lost-tip";
-const SEALED_EPOCH_COUNT_BLOB: &str = "sealed-epoch-count";
 /// A file system call that takes this long is reported. It is the default command timeout of Linux's block layer.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -35,12 +23,6 @@ pub struct StoreFault {
     pub unreadable_heights: Range<u64>,
 }
 
-#[derive(Default, Serialize, Deserialize)]
-pub(super) struct LostTip {
-    pub header_count: u64,
-    cause: String,
-}
-
 impl Store {
     /// Returns the current fault. That of the directory is the one that its last check found.
     pub fn find_fault(&self) -> Option<StoreFault> {
@@ -49,9 +31,13 @@ impl Store {
             cause: format!("the headers of heights {heights:?} in {root} are damaged"),
             unreadable_heights: heights.start..next_height,
         });
-        let truncation = self
-            .describe_lost_tip(next_height)
-            .map(|cause| StoreFault { cause, unreadable_heights: next_height..u64::MAX });
+        let truncation = self.find_lost_tip_heights().map(|heights| StoreFault {
+            cause: format!(
+                "heights {heights:?} of {root} have damaged or missing headers, or were stored in a directory that a \
+                 mount or a rename has replaced"
+            ),
+            unreadable_heights: next_height..u64::MAX,
+        });
         let durable_height = self.get_durable_header_count();
         let sync_failure = self
             .find_sync_failure()
@@ -88,7 +74,7 @@ impl Store {
 
     /// Returns the number of headers that the next open finds without another sync.
     pub fn get_durable_header_count(&self) -> u64 {
-        self.headers.get_durable_height().max(self.replayed_header_count.load(Ordering::SeqCst))
+        self.headers.get_durable_height().max(self.replayed_header_count)
     }
 
     /// Makes the header at `height` durable, unless it is already. Call it before its block is delivered: a node that
@@ -113,58 +99,26 @@ impl Store {
     /// Records durably that this directory replaced one with `header_count` durable headers. That is a fault until
     /// this one has as many.
     pub fn record_hidden_directory(&self, header_count: u64) -> Result<()> {
-        self.record_lost_tip(header_count, "were stored in a directory that a mount or a rename has replaced")
-    }
-
-    /// Only the tip file has the newest headers. If it is lost, durable segments and bodies still show how far the chain
-    /// went, as does the `synced_header_count` of the last sync. That also shows an intact tip to be an older one.
-    pub(super) fn load_lost_tip(&self, synced_header_count: u64) -> Result<()> {
-        if let Ok(Some(bytes)) = catch_damage(self.read_blob(LOST_TIP_BLOB))? {
-            *self.lost_tip.lock() = format::parse_value(&bytes).unwrap_or_default();
-        }
-        self.sealed_epoch_count
-            .store(read_blob_value(&self.directory, SEALED_EPOCH_COUNT_BLOB)?, Ordering::SeqCst);
-        let mut durable_count = synced_header_count;
-        // A sync records its header count before the holdings. With that record lost, the tip may be an older one.
-        let is_count_lost = synced_header_count == 0 && self.directory.has_files(&[FileKind::HoldingsCopy]);
-        if let Some(header_count) = self.headers.lost_tip_height.or(is_count_lost.then_some(0)) {
-            let next_height = self.get_next_height();
-            let packed_count = self.headers.read_packed_end_height()?;
-            self.replayed_header_count
-                .store(packed_count.max(header_count).min(next_height), Ordering::SeqCst);
-            let packed_count = packed_count.max(next_height);
-            let body_count =
-                self.raw.read_durable_end_height(&(next_height..packed_count + CHECKPOINT_INTERVAL))?;
-            durable_count = durable_count.max(header_count).max(packed_count).max(body_count);
-            // The lost frames may have been the only evidence of the headers in the lost tip.
-            if synced_header_count == 0
-                && self.headers.lost_tip_height == Some(0)
-                && self.raw.has_lost_tail_frames()?
-            {
-                durable_count = durable_count.max(next_height + 1);
-            }
-        }
-        // A read-only store keeps the record in memory, and a full disk does so until the next sync.
-        _ = self.record_lost_tip(durable_count, "have damaged or missing headers");
-        Ok(())
-    }
-
-    pub(super) fn record_lost_tip(&self, header_count: u64, cause: &str) -> Result<()> {
-        if header_count <= self.get_next_height().max(self.lost_tip.lock().header_count) {
-            return Ok(());
-        }
-        let lost_tip = LostTip { header_count, cause: cause.to_owned() };
-        let bytes = format::encode_value(&lost_tip);
-        *self.lost_tip.lock() = lost_tip;
         self.directory.check_writable()?;
-        self.headers.write_record_before_tip(get_blob_id(LOST_TIP_BLOB)?, bytes.into())
+        self.require_headers(header_count);
+        self.superblock.update(|_| {})
     }
 
-    /// Returns the heights after the tip whose headers are known to have been durable, or at least the first of them.
-    pub(super) fn find_lost_tip_heights(&self) -> Option<Range<u64>> {
-        let next_height = self.get_next_height();
-        self.describe_lost_tip(next_height)?;
-        Some(next_height..self.lost_tip.lock().header_count.max(next_height + 1))
+    pub(super) fn require_headers(&self, header_count: u64) {
+        self.superblock.update_in_memory(|superblock| {
+            superblock.required_header_count = superblock.required_header_count.max(header_count);
+        });
+    }
+
+    /// Returns the required heights after the tip, or at least the first of them.
+    pub(crate) fn find_lost_tip_heights(&self) -> Option<Range<u64>> {
+        // Read before the headers, which are stored before either counts them.
+        let header_count = self.inspect_superblock(|superblock| superblock.required_header_count);
+        let slice_end_epoch = self.slices.get_held_epochs().last().map_or(0, |epochs| epochs.end);
+        let (next_height, has_later_slice) =
+            (self.get_next_height(), slice_end_epoch > self.get_epoch_count());
+        Some(next_height..header_count.max(next_height + u64::from(has_later_slice)))
+            .filter(|heights| !heights.is_empty())
     }
 
     /// Returns the epochs that no stored header seals, and that have droplets or a manifest.
@@ -172,32 +126,5 @@ impl Store {
         let kinds = [FileKind::Slice, FileKind::Repair, FileKind::Manifest, FileKind::ManifestDraft];
         let epochs = kinds.into_iter().flat_map(|kind| self.directory.list_indices(kind));
         epochs.filter(|&epoch| epoch >= self.get_epoch_count()).map(|epoch| epoch..epoch + 1).collect()
-    }
-
-    /// Keeps lost headers reported if the slice of `epoch` is the last that shows them. Call it before a removal.
-    pub(crate) fn record_sealed_epoch_count(&self, epoch: u64) -> Result<()> {
-        let epoch_count = self.find_sealed_epoch_count();
-        if epoch_count == epoch + 1 {
-            self.sealed_epoch_count.store(epoch_count, Ordering::SeqCst);
-            if self.directory.is_writable() {
-                self.write_blob(SEALED_EPOCH_COUNT_BLOB, &format::encode_value(&epoch_count))?;
-            }
-        }
-        Ok(())
-    }
-
-    /// A slice is written only after the headers of its epoch are durable.
-    fn find_sealed_epoch_count(&self) -> u64 {
-        let slice_end = self.slices.get_held_epochs().last().map_or(0, |epochs| epochs.end);
-        slice_end.max(self.sealed_epoch_count.load(Ordering::SeqCst))
-    }
-
-    fn describe_lost_tip(&self, next_height: u64) -> Option<String> {
-        let (root, LostTip { header_count, cause }) = (self.directory.root.display(), &*self.lost_tip.lock());
-        if *header_count > next_height {
-            return Some(format!("heights {next_height}..{header_count} of {root} {cause}"));
-        }
-        (self.find_sealed_epoch_count() > self.get_epoch_count())
-            .then(|| format!("the headers from height {next_height} on in {root} are damaged or missing"))
     }
 }

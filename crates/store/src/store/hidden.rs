@@ -8,8 +8,8 @@ use cistern_code::{BufferPool, VerifiedManifest};
 use cistern_ledger::{BlockPin, CHECKPOINT_INTERVAL, HeaderBatch, VerifiedBody, verify_batch};
 use rangemap::RangeSet;
 
-use super::Store;
 use super::bundle_ids::find_last_height;
+use super::{Store, truncate_set};
 use crate::certificates::IntervalRecord;
 use crate::error::{HiddenDirectory, Result, StoreError, catch_damage};
 use crate::format::FormatError;
@@ -105,18 +105,26 @@ impl Store {
         epochs.filter_map(|epoch| Some(self.get_epoch(epoch)?.get_heights())).collect()
     }
 
-    /// Takes over the lost tip and the lost certificates that `source` reports. The next sync makes them durable.
+    /// Takes over the headers and the lost certificates that `source` requires. The next sync makes them durable.
     fn record_previous_losses(&self, source: &Self) {
-        if let Some(heights) = source.find_lost_tip_heights() {
-            _ = self.record_lost_tip(heights.end, "had damaged or missing headers in the replaced directory");
-        }
-        let (files, source_files) = (&self.headers.certificates, &source.headers.certificates);
-        let source_heights = source_files.get_expected_heights().into_iter();
-        self.add_expected_certificates(source_heights.map(|(interval, heights)| {
-            let summary = source_files.get_summary(interval);
+        self.require_headers(source.find_lost_tip_heights().map_or(0, |heights| heights.end));
+        let source_heights = source.headers.certificates.get_required_heights().into_iter();
+        self.require_certificates(source_heights.map(|(interval, heights)| {
+            let summary = source.get_interval_summary(interval);
             (interval, heights - summary.raw_heights - summary.coded_heights)
         }));
-        files.add_presumed_losses(source_files.get_presumed_losses());
+        let previous = source.inspect_superblock(Clone::clone);
+        self.superblock.update_in_memory(|superblock| {
+            superblock.is_leaving |= previous.is_leaving;
+            superblock.inherited_next_height =
+                superblock.inherited_next_height.max(previous.inherited_next_height);
+        });
+    }
+
+    fn require_certificates(&self, intervals: impl Iterator<Item = (u64, HeightMask)>) {
+        self.headers
+            .certificates
+            .require_heights(Vec::from_iter(intervals.filter(|entry| !entry.1.is_empty())));
     }
 
     fn list_uncopied_slices(&self, source: &Self) -> RangeSet<u64> {
@@ -146,7 +154,7 @@ impl Store {
             }
             self.sync_epoch(epoch)?;
             if catch_damage(self.slices.copy_file(&source.slices, epoch))? == Ok(true) {
-                self.raw.unmark_lost(&(coded_heights & &RangeSet::from_iter([heights])));
+                self.raw.release_heights(&(coded_heights & &RangeSet::from_iter([heights])));
                 _ = catch_damage(self.repairs.copy_file(&source.repairs, epoch))?;
             }
         }
@@ -188,16 +196,15 @@ impl Store {
         proven_heights: &RangeSet<u64>,
     ) -> RangeSet<u64> {
         let source_heights = &source.get_raw_heights() | &source.get_lost_raw_heights();
-        for heights in source_heights.iter().flat_map(|heights| proven_heights.gaps(heights)) {
-            self.raw.mark_lost(heights.start..heights.end.min(end_height));
-        }
+        let unproven_heights = source_heights.iter().flat_map(|heights| proven_heights.gaps(heights));
+        self.raw.require_heights(&truncate_set(unproven_heights.collect(), end_height));
         let lost_heights = self.raw.get_lost_heights();
         let mut coded_heights = RangeSet::new();
         for epoch in slice_epochs.iter().cloned().flatten() {
             coded_heights.extend(lost_heights.gaps(&self.headers.get_epoch_heights(epoch)));
         }
-        coded_heights.iter().for_each(|heights| self.raw.mark_lost(heights.clone()));
-        self.add_expected_certificates(
+        self.raw.require_heights(&coded_heights);
+        self.require_certificates(
             (0..end_height.div_ceil(CHECKPOINT_INTERVAL))
                 .map(|interval| (interval, self.find_uncopied_certificates(source, interval, end_height))),
         );

@@ -16,7 +16,6 @@ mod losses;
 mod manifests;
 mod pins;
 mod provisional;
-mod recent_ids;
 mod recovery;
 mod refusals;
 mod schedule;
@@ -29,7 +28,6 @@ use std::fmt;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
 use bytes::Bytes;
 use cistern_code::SliceId;
@@ -38,24 +36,22 @@ use parking_lot::{Mutex, RwLock};
 use rangemap::RangeSet;
 use serde::de::DeserializeOwned;
 
-use self::faults::LostTip;
 pub use self::faults::StoreFault;
 pub use self::fork_evidence::FORK_EVIDENCE_FILE_NAME;
-use self::losses::{HoldingDetails, Holdings};
 use self::manifests::ManifestFiles;
-use self::recent_ids::RecentIds;
 use self::refusals::RefusedWrite;
 use crate::directory::Directory;
-use crate::error::{Damage, Result, StoreError, catch_damage};
+use crate::error::{Damage, LostData, Result, StoreError, catch_damage};
 use crate::file_id::FileKind;
-use crate::format;
+use crate::format::{self, FormatError};
 use crate::headers::HeaderStore;
+use crate::migrate::{self, OldRecords};
 use crate::node_state::{NodeStateStore, get_blob_id};
 use crate::options::{AccessMode, StoreOptions};
 use crate::ownership;
 use crate::raw::RawStore;
 use crate::slices::{SliceStore, read_slice_ids};
-use crate::superblock::{Copies, SliceStatus, SuperblockStore};
+use crate::superblock::{Copies, SliceStatus, Superblock, SuperblockStore};
 
 const MAX_OPEN_SLICES: usize = 32;
 /// Each repair file holds a fraction of the droplets of a slice, and gets as few of the requests.
@@ -69,7 +65,7 @@ const HEADER_FILE_KINDS: [FileKind; 4] =
 /// `fsync`. About 90 descriptors stay open at most. Dropping the store syncs it.
 pub struct Store {
     pub(crate) genesis: Genesis,
-    directory: Arc<Directory>,
+    pub(crate) directory: Arc<Directory>,
     pub(crate) headers: Arc<HeaderStore>,
     pub(crate) raw: RawStore,
     slices: SliceStore,
@@ -86,7 +82,7 @@ pub struct Store {
     /// The epochs whose slice is older than their recorded id. Never locked during I/O.
     unchecked_epochs: Mutex<RangeSet<u64>>,
     pub(crate) node_state: Arc<NodeStateStore>,
-    superblock: Arc<SuperblockStore>,
+    pub(crate) superblock: Arc<SuperblockStore>,
     /// Shared by slice writes, exclusive for a change of the slice id.
     slice_id_lock: RwLock<()>,
     /// Serializes the updates of the epoch ids.
@@ -97,17 +93,12 @@ pub struct Store {
     startup_damage: Vec<Damage>,
     /// The result of the last check of the directory.
     directory_fault: Mutex<Option<StoreFault>>,
-    lost_tip: Mutex<LostTip>,
-    /// The epoch count that slices beyond lost headers have shown, or 0.
-    sealed_epoch_count: AtomicU64,
     /// The durable headers that the open replayed because it could not use the tip file.
-    replayed_header_count: AtomicU64,
+    replayed_header_count: u64,
     /// The height and the error of the last [`sync_header`](Self::sync_header) that failed.
     failed_sync: Mutex<Option<(u64, String)>>,
     refused_write: Mutex<Option<RefusedWrite>>,
-    /// As last saved. Its lock serializes syncs.
-    holdings: Mutex<Holdings>,
-    recent_ids: Mutex<RecentIds>,
+    sync_lock: Mutex<()>,
     _directory_lock: Option<Box<dyn Any + Send + Sync>>,
 }
 
@@ -145,10 +136,25 @@ impl Store {
         let directory_lock =
             directory.is_writable().then(|| ownership::lock_directory(&directory)).transpose()?;
         let mut startup_damage = Vec::from_iter(ownership::claim_directory(&directory, genesis)?);
-        let is_raw_missing = directory.is_subdirectory_missing(FileKind::RawLog);
+        // Read before the files that it requires, which a running node adds to while a read-only store opens.
+        let (copies, superblock) = Copies::read(&directory, &mut startup_damage)?;
+        let (superblock, old_records) = match superblock {
+            Some(superblock) => (superblock, None),
+            None => {
+                let records = OldRecords::read(&directory, &mut startup_damage)?;
+                (records.to_superblock(rand::random_range(0..genesis.coding.slice_count)), Some(records))
+            }
+        };
+        let superblock = Arc::new(SuperblockStore::new(directory.clone(), copies, superblock));
         let unlisted_subdirectories = directory.scan_files()?;
-        // Read before the tip, which a running node advances while a read-only store opens.
-        let details = HoldingDetails::read(&directory)?;
+        let is_new = !directory.is_established();
+        let is_earlier_version = old_records.as_ref().is_some_and(|records| records.is_earlier_version);
+        if old_records.is_some()
+            && !(is_new || is_earlier_version || directory.has_files(&[FileKind::Superblock]))
+        {
+            let path = directory.get_path(&FileKind::Superblock.into());
+            startup_damage.push(Damage { path, cause: FormatError::MissingFile, lost: LostData::Contents });
+        }
         let headers = Arc::new(HeaderStore::open(directory.clone(), genesis, &mut startup_damage)?);
         let last_interval = cistern_code::certificates::get_interval(headers.get_next_height());
         let max_index = last_interval.max(headers.inspect_epochs(<[_]>::len) as u64);
@@ -166,21 +172,20 @@ impl Store {
             (requested, stored) => requested.or(stored),
         };
         if directory.is_writable() {
-            ownership::migrate_directory(&directory)?;
+            migrate::raise_version(&directory)?;
         }
-        let initial_slice_id =
-            required_slice_id.unwrap_or_else(|| rand::random_range(0..genesis.coding.slice_count));
-        let node_state =
-            Arc::new(NodeStateStore::open(directory.clone(), initial_slice_id, &mut startup_damage)?);
-        required_slice_id.into_iter().try_for_each(|slice_id| node_state.adopt_slice_id(slice_id))?;
-        let (copies, superblock) = Copies::read(&directory, &mut startup_damage)?;
-        let mut superblock = superblock.unwrap_or_default();
-        if options.slice_id.is_some() {
-            superblock.slice_status = SliceStatus::Assigned;
+        let node_state = Arc::new(NodeStateStore::open(directory.clone(), &mut startup_damage)?);
+        superblock.update_in_memory(|superblock| {
+            superblock.slice_id = required_slice_id.unwrap_or(superblock.slice_id);
+            if options.slice_id.is_some() {
+                superblock.slice_status = SliceStatus::Assigned;
+            }
+        });
+        if is_new {
+            superblock.update(|_| {})?;
         }
-        let superblock = Arc::new(SuperblockStore::new(directory.clone(), copies, superblock));
         let slices =
-            SliceStore::open(directory.clone(), node_state.clone(), FileKind::Slice, MAX_OPEN_SLICES);
+            SliceStore::open(directory.clone(), superblock.clone(), FileKind::Slice, MAX_OPEN_SLICES);
         let foreign_slices =
             epochs_by_slice_id.into_iter().filter(|entry| Some(entry.0) != required_slice_id);
         for epoch in foreign_slices.flat_map(|entry| entry.1) {
@@ -188,6 +193,18 @@ impl Store {
         }
 
         let raw = RawStore::open(directory.clone(), headers.clone(), &mut startup_damage)?;
+        // A running node may have pruned epochs meanwhile.
+        if !directory.is_writable()
+            && let (_, Some(newest)) = Copies::read(&directory, &mut Vec::new())?
+        {
+            superblock.update_in_memory(|superblock| superblock.saved_epochs.extend(newest.saved_epochs));
+        }
+        let replayed_header_count = match headers.lost_tip_height {
+            Some(header_count) => {
+                headers.read_packed_end_height()?.max(header_count).min(headers.get_next_height())
+            }
+            None => 0,
+        };
         for damage in &startup_damage {
             tracing::warn!("{damage}");
         }
@@ -195,7 +212,7 @@ impl Store {
             genesis: genesis.clone(),
             repairs: SliceStore::open(
                 directory.clone(),
-                node_state.clone(),
+                superblock.clone(),
                 FileKind::Repair,
                 MAX_OPEN_REPAIRS,
             ),
@@ -219,16 +236,20 @@ impl Store {
             hash_links: Mutex::default(),
             startup_damage,
             directory_fault: Mutex::default(),
-            lost_tip: Mutex::default(),
-            sealed_epoch_count: AtomicU64::default(),
-            replayed_header_count: AtomicU64::default(),
+            replayed_header_count,
             failed_sync: Mutex::default(),
             refused_write: Mutex::default(),
-            holdings: Mutex::default(),
-            recent_ids: Mutex::default(),
+            sync_lock: Mutex::default(),
             _directory_lock: directory_lock,
         };
-        store.load_holdings(details, is_raw_missing)?;
+        store.load_requirements()?;
+        if let Some(records) = old_records {
+            store.derive_requirements(&records)?;
+            let derived = (store.collect_requirements(), store.list_suspect_epochs());
+            store
+                .superblock
+                .update_in_memory(|superblock| (superblock.required, superblock.suspect_epochs) = derived);
+        }
         // A store must open read-only and on a full disk too. A running node repeats this work.
         _ = store.recover_files();
         _ = store.record_epoch_ids();
@@ -256,19 +277,21 @@ impl Store {
     /// confirms blocks to a client therefore checks [`get_raw_heights`](Self::get_raw_heights) afterwards.
     pub fn sync(&self) -> Result<()> {
         self.directory.check_writable()?;
-        let mut saved_holdings = self.holdings.lock();
-        self.update_recent_ids();
-        // Taken first, so that everything that it lists is durable before it is.
-        let (holdings, cursor) = (self.collect_holdings(), self.get_cursor());
+        let _guard = self.sync_lock.lock();
+        // Taken first, so that everything is durable before the superblock requires it.
+        let (required, cursor) = (self.collect_requirements(), self.get_cursor());
+        let suspect_epochs = self.list_suspect_epochs();
+        let verified_intervals = self.headers.certificates.get_verified_intervals();
         self.sync_blocks()?;
-        self.superblock.update(|superblock| superblock.advance_tip(&cursor))?;
-        self.save_holdings(holdings, &mut saved_holdings)?;
-        // Only `check_integrity` reads this record, so a full disk must not fail the sync for it.
-        _ = self.save_manifest_epochs();
+        self.superblock.update(|superblock| {
+            (superblock.required, superblock.suspect_epochs) = (required, suspect_epochs);
+            superblock.verified_intervals = verified_intervals;
+            superblock.advance_tip(&cursor);
+        })?;
         self.headers.certificates.save_summaries()
     }
 
-    /// The part of [`sync`](Self::sync) that makes headers and bodies durable. It omits the records by which a later
+    /// The part of [`sync`](Self::sync) that makes headers and bodies durable. It omits the superblock, by which a later
     /// loss is detected, so it does not suffice to confirm blocks to a client.
     pub fn sync_blocks(&self) -> Result<()> {
         self.headers.sync()?;
@@ -282,7 +305,7 @@ impl Store {
 
     /// Returns the id of the slice that this node stores.
     pub fn get_slice_id(&self) -> SliceId {
-        self.node_state.inspect_state(|state| state.slice_id)
+        self.superblock.inspect(|superblock| superblock.slice_id)
     }
 
     /// Returns whether a file of droplets exists, readable or not. The slice id cannot change then.
@@ -299,12 +322,12 @@ impl Store {
         if slice_id != stored && self.has_slice_files() {
             return Err(StoreError::SliceIdConflict { requested: slice_id, stored });
         }
-        self.node_state.update_state(|state| state.slice_id = slice_id)
+        self.superblock.update(|superblock| superblock.slice_id = slice_id)
     }
 
     /// Returns the epochs in which this node has checked every body itself.
     pub fn get_verified_epochs(&self) -> RangeSet<u64> {
-        self.node_state.inspect_state(|state| state.verified_epochs.clone())
+        self.superblock.inspect(|superblock| superblock.verified_epochs.clone())
     }
 
     /// Adds to the verified epochs, durably. Call it before writing the slice of a rebuilt epoch, so that
@@ -312,44 +335,44 @@ impl Store {
     pub fn mark_epochs_verified(&self, epochs: Range<u64>) -> Result<()> {
         self.directory.check_writable()?;
         self.sync_epochs(epochs.clone())?;
-        self.node_state.update_state(|state| insert_range(&mut state.verified_epochs, epochs))
+        self.superblock.update(|superblock| insert_range(&mut superblock.verified_epochs, epochs))
     }
 
     /// Returns the epochs that this node has found to be saved by the network.
     pub fn get_saved_epochs(&self) -> RangeSet<u64> {
-        self.node_state.inspect_state(|state| state.saved_epochs.clone())
+        self.superblock.inspect(|superblock| superblock.saved_epochs.clone())
     }
 
     /// Adds to the saved epochs, durably.
     pub fn mark_epochs_saved(&self, epochs: Range<u64>) -> Result<()> {
         self.directory.check_writable()?;
         self.sync_epochs(epochs.clone())?;
-        self.node_state.update_state(|state| insert_range(&mut state.saved_epochs, epochs))
+        self.superblock.update(|superblock| insert_range(&mut superblock.saved_epochs, epochs))
     }
 
-    /// Marks `epoch` as saved, and as verified if all its bodies are held, durably. On a full disk this consumes the
-    /// space of [`allocate_reserve`](Self::allocate_reserve), so call it only to prune the epoch.
+    /// Marks `epoch` as saved, and as verified if all its bodies are held, durably. If that needs space which the disk
+    /// lacks, the marks become durable after [`prune_epoch`](Self::prune_epoch), so call it only to prune the epoch.
     pub fn mark_epoch_for_pruning(&self, epoch: u64) -> Result<()> {
         self.directory.check_writable()?;
         self.sync_epochs(epoch..epoch + 1)?;
         let is_whole = self
             .get_epoch(epoch)
             .is_some_and(|summary| self.get_raw_heights().gaps(&summary.get_heights()).next().is_none());
-        self.node_state.update_state_with_reserve(|state| {
-            state.verified_epochs.extend(is_whole.then_some(epoch..epoch + 1));
-            state.saved_epochs.insert(epoch..epoch + 1);
-        })
-    }
-
-    /// Allocates the disk space that one prune needs. It does no I/O while that space is allocated.
-    pub fn allocate_reserve(&self) -> Result<()> {
-        self.node_state.allocate_reserve()
+        let add_marks = |superblock: &mut Superblock| {
+            superblock.verified_epochs.extend(is_whole.then_some(epoch..epoch + 1));
+            superblock.saved_epochs.insert(epoch..epoch + 1);
+        };
+        match self.superblock.update(add_marks) {
+            Err(error) if error.is_disk_full() => self.superblock.update_in_memory(add_marks),
+            result => result?,
+        }
+        Ok(())
     }
 
     /// Removes the non-empty range `epochs` from the saved epochs, durably.
     pub fn unmark_epochs_saved(&self, epochs: Range<u64>) -> Result<()> {
         self.directory.check_writable()?;
-        self.node_state.update_state(|state| state.saved_epochs.remove(epochs))
+        self.superblock.update(|superblock| superblock.saved_epochs.remove(epochs))
     }
 
     /// Replaces the blob `name` (`[a-z0-9_-]+`) atomically and durably. The limit is 512 KiB.

@@ -6,8 +6,9 @@ use std::path::Path;
 use cistern_ledger::Genesis;
 
 use super::{Store, StoreFault};
-use crate::error::{HiddenDirectory, Result, StoreError, catch_damage, map_io_error};
+use crate::error::{HiddenDirectory, Result, StoreError, catch_damage, ignore_media_error, map_io_error};
 use crate::file_id::{FileId, FileKind};
+use crate::migrate;
 use crate::options::StoreOptions;
 
 impl Store {
@@ -155,9 +156,10 @@ impl Store {
             faults.remove_file(&id);
             _ = catch_damage(recover(self, id.index)).inspect_err(|_| faults.insert_file(&id))?;
         }
+        self.superblock.repair_copies()?;
+        ignore_media_error(migrate::remove_old_records(&self.directory))?;
         let intervals = self.headers.certificates.list_damaged_intervals();
         intervals.into_iter().try_for_each(|interval| self.salvage_certificates(interval))?;
-        self.find_sync_failure().map_or(Ok(()), |_| self.headers.sync())?;
-        self.superblock.repair_copies()
+        self.find_sync_failure().map_or(Ok(()), |_| self.headers.sync())
     }
 }

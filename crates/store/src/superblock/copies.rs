@@ -17,6 +17,8 @@ use crate::format::{self, FormatError};
 const COPY_COUNT: usize = 3;
 /// The initial length of a copy. It doubles whenever the record fills half of it.
 const MIN_COPY_BYTES: usize = 8 << 10;
+/// It exceeds every bounded record.
+const MAX_COPY_BYTES: usize = 200 << 10;
 
 /// The sequence number of each copy, or `None` for one that is not known to be valid.
 #[derive(Default)]
@@ -77,7 +79,7 @@ impl Copies {
     }
 }
 
-pub(crate) fn get_copy_id(index: usize) -> FileId {
+fn get_copy_id(index: usize) -> FileId {
     FileId::from(FileKind::Superblock).with_generation(index as u32)
 }
 
@@ -86,13 +88,13 @@ fn has_other_file(directory: &Directory, index: usize) -> bool {
 }
 
 fn encode_copy(directory: &Directory, sequence_number: u64, superblock: &Superblock) -> Vec<u8> {
-    let payload = format::encode_value(&(sequence_number, superblock));
+    let payload = format::encode_value(&(sequence_number, superblock.to_bounded()));
     format::encode_record(&directory.get_preamble(&get_copy_id(0)), &payload)
 }
 
 /// Replaces a copy that lacks spare bytes or cannot be overwritten. Only a replacement needs free space.
 fn write_copy(directory: &Directory, id: &FileId, record: &[u8]) -> Result<()> {
-    let byte_count = (2 * record.len()).next_power_of_two().max(MIN_COPY_BYTES);
+    let byte_count = (2 * record.len()).next_power_of_two().clamp(MIN_COPY_BYTES, MAX_COPY_BYTES);
     let replace_file = || {
         directory.stage_file(id, &[record, &vec![0; byte_count - record.len()]])?.commit()?;
         directory.sync_subdirectory(id.kind)

@@ -1,11 +1,15 @@
 //! The one small record from which, together with the chain, follows what a directory must hold.
 
+mod bounds;
 mod copies;
 
 use std::sync::Arc;
 
+use cistern_code::SliceId;
+use cistern_code::certificates::HeightMask;
 use cistern_ledger::BlockPin;
 use parking_lot::{Mutex, RwLock};
+use rangemap::{RangeMap, RangeSet};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::copies::Copies;
@@ -27,6 +31,8 @@ pub enum SliceStatus {
 /// The durable state of a node. The default value is that of a directory of which nothing is known.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Superblock {
+    /// Change it with [`set_slice_id`](crate::Store::set_slice_id).
+    pub slice_id: SliceId,
     /// How the slice id was chosen.
     pub slice_status: SliceStatus,
     /// The number of slice ids that a join has drawn.
@@ -43,6 +49,36 @@ pub struct Superblock {
     pub is_leaving: bool,
     /// The end of the gapless prefix of blocks that the directory held, raw or as its slice, when it was migrated.
     pub inherited_next_height: u64,
+    /// The epochs in which the node has checked every body.
+    pub(crate) verified_epochs: RangeSet<u64>,
+    /// The released epochs: the network has saved them, so their bodies are not required.
+    pub(crate) saved_epochs: RangeSet<u64>,
+    /// The intervals whose raw certificates are known to match the stored headers.
+    pub(crate) verified_intervals: RangeSet<u64>,
+    /// The epochs whose log may index a damaged body, so that an open must read it to know what is present.
+    pub(crate) suspect_epochs: RangeSet<u64>,
+    pub(crate) required: RequiredData,
+}
+
+/// What syncs have acknowledged, and no prune has released.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RequiredData {
+    pub raw_heights: RangeSet<u64>,
+    /// The intervals with a file of optional certificates.
+    pub certificate_intervals: RangeSet<u64>,
+    /// The heights of the optional certificates by interval, unless the summaries file has them.
+    pub certificate_heights: RangeMap<u64, HeightMask>,
+    /// Only the integrity check requires these, and only until the next sync.
+    pub manifest_epochs: RangeSet<u64>,
+}
+
+impl RequiredData {
+    pub fn add_certificates(&mut self, intervals: impl IntoIterator<Item = (u64, HeightMask)>) {
+        for (interval, heights) in intervals {
+            let previous_heights = self.certificate_heights.get(&interval).copied().unwrap_or_default();
+            self.certificate_heights.insert(interval..interval + 1, previous_heights | heights);
+        }
+    }
 }
 
 pub(crate) struct SuperblockStore {
@@ -54,14 +90,26 @@ pub(crate) struct SuperblockStore {
 
 struct Writer {
     copies: Copies,
-    /// Whether this process has written the current value, and nothing since.
-    is_durable: bool,
+    durability: Durability,
+}
+
+#[derive(PartialEq)]
+enum Durability {
+    /// The copies may have another value than the current one.
+    Dirty,
+    /// An earlier process wrote the current value, and may have been killed before its sync.
+    Written,
+    Synced,
 }
 
 impl SuperblockStore {
     /// Writes nothing: the first update makes `superblock` durable.
     pub fn new(directory: Arc<Directory>, copies: Copies, superblock: Superblock) -> Self {
-        Self { directory, current: superblock.into(), writer: Writer { copies, is_durable: false }.into() }
+        Self {
+            directory,
+            current: superblock.into(),
+            writer: Writer { copies, durability: Durability::Written }.into(),
+        }
     }
 
     pub fn inspect<T>(&self, inspect: impl FnOnce(&Superblock) -> T) -> T {
@@ -73,22 +121,34 @@ impl SuperblockStore {
         let mut writer = self.writer.lock();
         let mut superblock = self.inspect(Superblock::clone);
         update(&mut superblock);
-        if self.directory.is_writable() && !(writer.is_durable && *self.current.read() == superblock) {
-            writer.is_durable = false;
+        if self.directory.is_writable()
+            && !(writer.durability == Durability::Synced && *self.current.read() == superblock)
+        {
+            writer.durability = Durability::Dirty;
             writer.copies.write(&self.directory, &superblock)?;
-            writer.is_durable = true;
+            writer.durability = Durability::Synced;
         }
         *self.current.write() = superblock;
         Ok(())
     }
 
+    /// Makes a change visible at once. The next update or repair makes it durable.
+    pub fn update_in_memory(&self, update: impl FnOnce(&mut Superblock)) {
+        let (mut writer, mut current) = (self.writer.lock(), self.current.write());
+        let previous = current.clone();
+        update(&mut current);
+        if *current != previous {
+            writer.durability = Durability::Dirty;
+        }
+    }
+
     /// Reads the copies, and writes all again if one is missing, damaged or out of date.
     pub fn repair_copies(&self) -> Result<()> {
         let mut writer = self.writer.lock();
-        if writer.copies.is_complete(&self.directory) {
+        if writer.durability != Durability::Dirty && writer.copies.is_complete(&self.directory) {
             return Ok(());
         }
-        writer.is_durable = false;
+        writer.durability = Durability::Dirty;
         drop(writer);
         self.update(|_| {})
     }

@@ -10,14 +10,15 @@ use cistern_code::{
     VerifiedDroplet, VerifiedSymbol,
 };
 use cistern_ledger::{
-    ChainCursor, ChainParameters, CodingParameters, Genesis, Header, Record, VerifiedBody, VerifiedHeaders,
-    reference, rotating, verify_records,
+    CertificateSchedule, ChainCursor, ChainParameters, CodingParameters, Genesis, Header, Record,
+    ScheduleRange, VerifiedBody, VerifiedHeaders, reference, rotating, verify_records,
 };
 use cistern_store::{Store, StoreOptions};
 
 use crate::memory_file_system::MemoryFileSystem;
 
 pub const SLICE_ID: SliceId = 7;
+pub const SUPERBLOCK_NAMES: [&str; 3] = ["superblock", "superblock.1", "superblock.2"];
 pub const ROOT: &str = "/data";
 
 pub struct Chain {
@@ -74,6 +75,25 @@ impl Chain {
         let mut sealer = EpochSealer::new(&genesis.coding, None);
         let epochs = records.iter().filter_map(|record| sealer.push_header(&record.header)).collect();
         Self { genesis: genesis.clone(), records, epochs }
+    }
+
+    /// Declares in the genesis that exactly the certified records have a certificate.
+    pub fn with_schedule(mut self) -> Self {
+        let mut bitmap = vec![0; self.records.len().div_ceil(8)];
+        for (height, record) in self.records.iter().enumerate() {
+            bitmap[height / 8] |= u8::from(record.certificate.is_some()) << (height % 8);
+        }
+        let later_range =
+            ScheduleRange { from_height: self.records.len() as u64, interval: Some(1), ..Default::default() };
+        let schedule = CertificateSchedule::from_ranges(vec![
+            ScheduleRange { bitmap, ..Default::default() },
+            later_range,
+        ]);
+        let mut parameters =
+            build_parameters(self.genesis.coding.epoch_bytes, self.genesis.coding.symbol_count);
+        parameters.declarations.certificates = Some(schedule.unwrap());
+        self.genesis = reference::ChainBuilder::new(&parameters).unwrap().get_genesis().clone();
+        self
     }
 
     pub fn open_store(&self, file_system: &MemoryFileSystem) -> Store {

@@ -8,13 +8,12 @@ use cistern_store::Store;
 use cistern_store::format::{Preamble, encode_record, parse_record};
 use tempfile::TempDir;
 
-use crate::chain::{Chain, ROOT, SLICE_ID, assert_droplets_match, build_options, build_parameters};
+use crate::chain::{Chain, SLICE_ID, assert_droplets_match, build_parameters};
 use crate::directories::read_tree;
-use crate::memory_file_system::{Faults, MemoryFileSystem};
 use crate::workload::{BLOCK_COUNT, Promises, Workload};
 
 /// The files from which a release infers that a directory is its own.
-pub const IDENTIFYING_NAMES: [&str; 4] = ["format", "identity.key", "state", "headers/tip"];
+pub const IDENTIFYING_NAMES: [&str; 3] = ["format", "identity.key", "headers/tip"];
 const REPAIR_DROPLET: DropletId = DropletId { slice: SLICE_ID, slot: 12 };
 
 /// Returns one epoch that is large enough for a repair droplet.
@@ -67,44 +66,4 @@ pub fn replace_version(data: &mut Vec<u8>, version: u32) -> u32 {
     let preamble = Preamble::parse(data).unwrap();
     *data = encode_record(&Preamble { version, ..preamble }, parse_record(data, &preamble).unwrap());
     preamble.version
-}
-
-fn list_versions(file_system: &MemoryFileSystem) -> [u32; 4] {
-    let files = file_system.list_files();
-    IDENTIFYING_NAMES.map(|name| Preamble::parse(&files[name]).unwrap().version)
-}
-
-#[test]
-fn migration_survives_a_failed_write_or_a_power_loss_at_any_step() {
-    let (workload, original, mut promises) =
-        (Workload::new(), MemoryFileSystem::default(), Promises::default());
-    workload.run_steps(&workload.chain.open_store(&original), &mut promises).unwrap();
-    IDENTIFYING_NAMES.iter().for_each(|name| original.edit_file(name, |data| _ = replace_version(data, 1)));
-    let reference = original.copy_after_kill();
-    let _store = workload.chain.open_store(&reference);
-    for write_index in 0..reference.get_write_count() {
-        for end_index in [write_index + 1, u64::MAX] {
-            let file_system = original.copy_after_kill();
-            file_system.set_faults(Faults { failing_writes: write_index..end_index, ..Default::default() });
-            let result = Store::open_with(ROOT, &workload.chain.genesis, build_options(&file_system));
-            // The first five operations sync the directories. After them, a full disk must not prevent the start.
-            assert!(result.is_ok() || write_index < 5, "{write_index}");
-            for seed in 0..4 {
-                let file_system = file_system.copy_after_power_loss(0.5, seed);
-                let versions = list_versions(&file_system);
-                assert!(
-                    versions[0] == 2 || versions == [1; 4] && (result.is_err() || end_index == u64::MAX),
-                    "{write_index}: {versions:?}"
-                );
-                workload.assert_promises_kept(&workload.chain.open_store(&file_system), &promises);
-                assert_eq!(list_versions(&file_system), [2; 4]);
-            }
-            // A postponed migration precedes the first new file.
-            if let Ok(store) = result {
-                file_system.set_faults(Faults::default());
-                store.write_blob("peers", b"1").unwrap();
-                assert_eq!(list_versions(&file_system.copy_after_power_loss(0.0, 0))[0], 2, "{write_index}");
-            }
-        }
-    }
 }

@@ -4,6 +4,7 @@ use std::fmt::Debug;
 use std::sync::Arc;
 
 use cistern_code::BufferPool;
+use cistern_store::format::{Preamble, parse_record};
 use cistern_store::{AccessMode, Store, StoreError, StoreOptions};
 
 use crate::chain::{Chain, ROOT, SLICE_ID, build_parameters};
@@ -176,7 +177,7 @@ fn deleted_records_are_written_again_from_memory() {
     store.append_headers(&chain.verify_headers(0..100)).unwrap();
     store.sync().unwrap();
     let expected_files = file_system.list_files();
-    for name in ["headers/0000000001.partial", "headers/tip", "blobs/holdings"] {
+    for name in ["headers/0000000001.partial", "headers/tip"] {
         file_system.delete_file(name);
         store.scrub_headers(0..100).and_then(|()| store.sync()).unwrap();
         assert!(file_system.list_files() == expected_files, "{name}");
@@ -188,7 +189,8 @@ fn lost_certificates_are_known_also_from_the_saved_summaries() {
     let chain = Chain::with_parameters(&build_parameters(1 << 20, 4), 257 * 256 + 1, 1, 128);
     let file_system = MemoryFileSystem::default();
     chain.open_with_headers(&file_system).sync().unwrap();
-    assert!(file_system.list_files()["blobs/holdings"].len() < 100);
+    let copy = file_system.list_files().remove("superblock").unwrap();
+    assert!(parse_record(&copy, &Preamble::parse(&copy).unwrap()).unwrap().len() < 100);
     file_system.delete_file("headers/0000000001.certificates");
     file_system.delete_file("headers/0000000002.certificates");
     let store = chain.open_store(&file_system);

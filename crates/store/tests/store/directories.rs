@@ -93,14 +93,14 @@ fn newer_version_is_refused() {
     drop(Store::open(&directory, &chain.genesis).unwrap());
     let path = directory.path().join("format");
     let mut bytes = fs::read(&path).unwrap();
-    let preamble = Preamble { version: 3, ..Preamble::parse(&bytes).unwrap() };
+    let preamble = Preamble { version: 4, ..Preamble::parse(&bytes).unwrap() };
     bytes[..PREAMBLE_BYTES].copy_from_slice(&preamble.encode());
     fs::write(path, bytes).unwrap();
     assert_refused(
         directory.path(),
         &chain.genesis,
         None,
-        "format version 3, but this program reads version 2",
+        "format version 4, but this program reads version 3",
     );
 }
 

@@ -61,7 +61,9 @@ fn surviving_certificates_are_kept_only_if_they_match_the_new_headers() {
             .chain([256, 299])
             .map(|height| (height, fork.records[height as usize].certificate.clone().unwrap())),
     );
-    (1..256).chain(257..299).for_each(|height| fork.records[height].certificate = None);
+    (100..256).chain(257..299).for_each(|height| fork.records[height].certificate = None);
+    let mut fork = fork.with_schedule();
+    (1..100).for_each(|height| fork.records[height].certificate = None);
     drop(fork.open_with_headers(&file_system));
     let store = fork.open_store(&file_system);
     assert!(store.read_certificates(0..300).unwrap() == expected);
@@ -174,6 +176,10 @@ fn follow_sparse_fork(
     for height in (first_missing_height..block_count - 1).filter(|height| !height.is_multiple_of(256)) {
         fork.records[height as usize].certificate = None;
     }
+    // The schedule has the certificates of the common blocks, although no peer supplies them.
+    let mut scheduled_records = fork.records.clone();
+    scheduled_records[..fork_height as usize].clone_from_slice(chain.get_records(0..fork_height));
+    fork.genesis = Chain::from_records(&fork.genesis, scheduled_records).with_schedule().genesis;
     let store = fork.open_with_headers(&file_system);
     (fork, file_system, store)
 }
@@ -193,10 +199,9 @@ fn certificates_of_an_abandoned_branch_are_not_lost_and_earlier_ones_are() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: abandoned_certificates_stay_lost")]
 fn certificates_of_a_long_abandoned_branch_are_not_lost() {
     let height = follow_sparse_fork(1300, 275, 275).2.find_lost_certificate(0..u64::MAX);
-    assert_eq!(height, None, "known issue: abandoned_certificates_stay_lost");
+    assert_eq!(height, None);
 }
 
 #[test]

@@ -23,9 +23,9 @@ fn encoding_is_pinned() {
     let (mut hasher, mut certificate_hasher) = (blake3::Hasher::new(), blake3::Hasher::new());
     let workload = Workload::new();
     for (name, mut data) in populate_directory(&workload).list_files() {
-        // Version 2 differs from version 1 only in the version field of these records.
+        // These records differ from those of version 1 only in their version field.
         if IDENTIFYING_NAMES.contains(&name.as_str()) {
-            assert_eq!(replace_version(&mut data, 1), 2, "{name}");
+            assert_eq!(replace_version(&mut data, 1), 3, "{name}");
         }
         if let Some(page) = name.strip_prefix("blobs/epoch-ids-") {
             // A blob with the number of ids, and the ids.
@@ -37,31 +37,20 @@ fn encoding_is_pinned() {
             assert!(!stored_ids.is_empty() && ids.starts_with(&stored_ids), "{name}");
             continue;
         }
-        if name == "blobs/holdings" || name == "holdings" {
-            // A blob of 73 bytes: raw epochs 257..260, no lost heights, and the masks of two intervals.
-            let payload = parse_record(&data, &Preamble::parse(&data).unwrap()).unwrap();
-            assert_eq!(hex::encode(&payload[..11]), "490181028402000200feff");
-            continue;
-        }
         if name.starts_with("superblock") {
-            continue;
-        }
-        if name == "blobs/no-rollback.tmp" {
-            assert!(data.is_empty());
-            continue;
-        }
-        if name == "blobs/holding-details" {
-            // A blob of 2,135 bytes: absent raw heights 516..517, no presumed losses, verified intervals 0..2, 519 headers,
-            // raw heights 514..516 and 517..519, certificates in intervals 0..2, and 519 id prefixes from height 0.
-            // The tip has the certificates of heights 513..519, in interval 2.
             let payload = parse_record(&data, &Preamble::parse(&data).unwrap()).unwrap();
-            let prefixes = workload.chain.get_records(0..519).iter().map(|record| &record.header.id.0[..4]);
-            let prefixes = String::from_iter(prefixes.map(hex::encode));
-            let expected = format!(
-                "d7100184048504000100028704028204840485048704010002008704{prefixes}027e{}",
-                "00".repeat(31)
-            );
-            assert_eq!(hex::encode(payload), expected);
+            let tip_id = workload.chain.records[518].header.id;
+            let expected_fields = [
+                "070100".to_owned(),                          // Slice id 7, assigned, no draw.
+                format!("018604{tip_id}8704"),                // The tip at height 518, and 519 headers.
+                "00000000".to_owned(), // No pin, no halt, not leaving, nothing inherited.
+                "0103040001000200".to_owned(), // Verified epochs 3..4, none saved, verified intervals 0..2, none suspect.
+                "028204840485048704".to_owned(), // Raw heights 514..516 and 517..519.
+                format!("010002020002fe{}", "ff".repeat(31)), // The files and the masks of intervals 0..2.
+                format!("02037e{}00", "00".repeat(31)), // The mask of interval 2, and no manifest.
+            ];
+            // The first byte is the sequence number.
+            assert_eq!(hex::encode(&payload[1..]), expected_fields.concat());
             continue;
         }
         if name.ends_with(".certificates") {
@@ -80,7 +69,7 @@ fn encoding_is_pinned() {
     }
     assert_eq!(
         hasher.finalize().to_string(),
-        "18582f683cfdbe5083e981e08a0e45ac397cf665d76fc96f6a0b4a31733d9f36"
+        "d17dfaa1f61805e30ce8697c1c75453cecde1bd088ee68b4d57bd0e58889f70e"
     );
     assert_eq!(
         certificate_hasher.finalize().to_string(),

@@ -6,7 +6,7 @@ use cistern_code::{BufferPool, Manifest};
 use cistern_store::format::FRAME_HEADER_BYTES;
 use cistern_store::{AccessMode, Store, StoreError, StoreOptions};
 
-use crate::chain::{Chain, ROOT, build_options, build_parameters};
+use crate::chain::{Chain, ROOT, SUPERBLOCK_NAMES, build_options, build_parameters};
 use crate::memory_file_system::{Faults, MemoryFileSystem};
 
 const PACK: &str = "headers/0000000000.pack";
@@ -122,29 +122,29 @@ fn integrity_check_reports_each_file_that_is_lost() {
     let original = write_chain(&chain);
     for name in ["raw/0000000001.log", "raw/0000000002.log", "headers/tip", "headers/0000000000.certificates"]
     {
-        for has_holdings in [true, false] {
+        for has_every_copy in [true, false] {
             let file_system = original.copy_after_kill();
             file_system.delete_file(name);
-            if !has_holdings {
-                file_system.delete_file("blobs/holdings");
+            if !has_every_copy {
+                file_system.delete_file("superblock");
             }
             let options = StoreOptions { mode: AccessMode::ReadOnly, ..build_options(&file_system) };
             let store = Store::open_with(ROOT, &chain.genesis, options).unwrap();
             let damage = store.check_integrity().unwrap().damage;
             assert!(
                 damage.len() == 1 && damage[0].path.ends_with(name),
-                "{name}, {has_holdings}: {damage:?}"
+                "{name}, {has_every_copy}: {damage:?}"
             );
         }
     }
 }
 
 #[test]
-fn lost_log_is_reported_although_the_holdings_are_lost_with_it() {
+fn lost_log_is_reported_although_a_copy_of_the_superblock_is_lost_with_it() {
     let chain = Chain::new(5, 10);
     let file_system = write_chain(&chain);
     file_system.delete_file(RAW_LOG);
-    file_system.delete_file("blobs/holdings");
+    file_system.delete_file("superblock");
     assert_eq!(list_lost_heights(&chain.open_store(&file_system)), [0, 1, 2, 3, 4]);
 }
 
@@ -261,14 +261,14 @@ fn packed_headers_that_no_process_has_synced_need_a_sync_for_a_delivery() {
 }
 
 #[test]
-fn damaged_certificate_file_without_holdings_is_reported() {
+fn damaged_certificate_file_without_a_superblock_is_reported() {
     for certificate_interval in [1, 2] {
-        let chain = Chain::with_parameters(&build_parameters(1 << 20, 4), 600, 1, certificate_interval);
+        let chain = Chain::with_parameters(&build_parameters(1 << 20, 4), 600, 1, certificate_interval)
+            .with_schedule();
         let file_system = MemoryFileSystem::default();
         drop(chain.open_with_headers(&file_system));
         file_system.edit_file("headers/0000000001.certificates", |data| data.truncate(2000));
-        file_system.delete_file("blobs/holdings");
-        file_system.delete_file("holdings");
+        SUPERBLOCK_NAMES.iter().for_each(|name| file_system.delete_file(name));
         let _killed = chain.open_store(&file_system);
         let store = chain.open_store(&file_system.copy_after_kill());
         assert_eq!(store.find_lost_certificate(500..501), Some(500));
@@ -332,25 +332,29 @@ fn integrity_check_of_a_writable_store_removes_damaged_blobs_and_keeps_unreadabl
     assert_eq!(store.read_blob("unreadable").unwrap().unwrap(), b"1");
 }
 
-/// The first assertion shows why: a node that was killed after it synced only the headers leaves the same bytes.
 #[test]
-#[should_panic(expected = "known issue: lost_holdings_hides_loss")]
 fn lost_log_is_reported_although_every_record_of_it_is_lost_too() {
     let chain = Chain::new(5, 10);
-    let original = MemoryFileSystem::default();
-    let killed_store = chain.open_with_headers(&original);
-    killed_store.sync_header(4).unwrap();
-    let intact = original.copy_after_kill();
-    let damaged = intact.copy_after_kill();
-    chain.write_bodies(&chain.open_store(&damaged), 0..5);
-    let names = damaged.list_files().into_keys().filter(|name| name.starts_with("blobs/"));
-    names.chain([RAW_LOG.into(), "holdings".into()]).for_each(|name| damaged.delete_file(&name));
-    let is_other_file = |file: &(String, Vec<u8>)| !file.0.starts_with("superblock");
-    let [damaged_files, intact_files] =
-        [&damaged, &intact].map(|disk| disk.list_files().into_iter().filter(is_other_file));
-    assert!(damaged_files.eq(intact_files));
-    let heights = list_lost_heights(&chain.open_store(&damaged));
-    assert_eq!(heights, [0, 1, 2, 3, 4], "known issue: lost_holdings_hides_loss");
+    let file_system = write_chain(&chain);
+    file_system.delete_subdirectory("blobs");
+    SUPERBLOCK_NAMES.iter().chain(&[RAW_LOG]).for_each(|name| file_system.delete_file(name));
+    for _ in 0..2 {
+        assert_eq!(list_lost_heights(&chain.open_store(&file_system)), [0, 1, 2, 3, 4]);
+    }
+}
+
+#[test]
+fn tip_that_is_lost_with_the_blobs_and_the_end_of_the_log_is_reported_until_all_headers_return() {
+    let chain = Chain::new(300, 1000);
+    let file_system = write_chain(&chain);
+    file_system.delete_subdirectory("blobs");
+    ["headers/tip", "superblock", "superblock.2"].iter().for_each(|name| file_system.delete_file(name));
+    file_system.edit_file(RAW_LOG, |data| data.truncate(1000));
+    for header_count in [258, 299, 300] {
+        let store = chain.open_store(&file_system);
+        store.append_headers(&chain.verify_headers(257..header_count)).unwrap();
+        assert_eq!(store.find_fault().is_some(), header_count < 300);
+    }
 }
 
 #[test]
@@ -385,17 +389,21 @@ fn damage_that_the_page_cache_hides_is_repaired_before_a_reboot() {
     }
 }
 
-/// These are the calls that precede the `next_height` of a POST of height 9.
 #[test]
-#[should_panic(expected = "known issue: unread_damage_skipped")]
-fn confirmation_of_a_block_finds_the_damage_of_an_earlier_body() {
-    let chain = Chain::new(10, 100);
-    let file_system = write_chain(&chain);
-    let store = chain.open_store(&file_system);
-    damage_body(&file_system, 3);
-    store.scrub_bodies(9..10, &BufferPool::new()).unwrap();
-    store.sync().and_then(|()| store.probe_directory()).unwrap();
-    assert_eq!(list_lost_heights(&store), [3], "known issue: unread_damage_skipped");
+fn first_read_of_a_decayed_body_reports_it_and_returns_no_byte() {
+    let (chain, pool) = (Chain::new(10, 100), BufferPool::new());
+    let reads: [&dyn Fn(&Store); 3] = [
+        &|store| _ = store.read_body(3, &pool).unwrap_err(),
+        &|store| store.scrub_bodies(0..10, &pool).unwrap(),
+        &|store| _ = store.scrub_epoch(0).unwrap_err(),
+    ];
+    for read_body in reads {
+        let file_system = write_chain(&chain);
+        let store = chain.open_store(&file_system);
+        damage_body(&file_system, 3);
+        read_body(&store);
+        assert_eq!(list_lost_heights(&store), [3]);
+    }
 }
 
 #[test]
@@ -412,7 +420,7 @@ fn intact_tip_survives_damage_to_the_epoch_log_and_to_a_segment() {
 
 #[test]
 fn deleted_certificate_file_is_reported_although_the_summaries_are_damaged() {
-    let chain = Chain::with_parameters(&build_parameters(1 << 20, 4), 66_000, 1, 128);
+    let chain = Chain::with_parameters(&build_parameters(1 << 20, 4), 66_000, 1, 128).with_schedule();
     let file_system = MemoryFileSystem::default();
     chain.open_with_headers(&file_system).sync().unwrap();
     file_system.edit_file("headers/certificate-summaries", |data| data[100] ^= 1);

@@ -76,7 +76,7 @@ fn slices_of_another_id_are_reported_and_kept_until_they_are_replaced() {
         write_slices(&open_store(&path, &chain, Some(5)), &chain, 0..20);
         write_slices(&open_store(&other_path, &chain, Some(6)), &chain, [foreign_epoch]);
         let slice_name = format!("slices/{foreign_epoch:010}.slice");
-        for name in ["state", &slice_name] {
+        for name in ["superblock", "superblock.1", "superblock.2", &slice_name] {
             fs::copy(other_path.join(name), path.join(name)).unwrap();
         }
         let report = Store::open_read_only(&path, &chain.genesis).unwrap().check_integrity().unwrap();

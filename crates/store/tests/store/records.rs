@@ -10,7 +10,7 @@ use cistern_code::Manifest;
 use cistern_store::file_system::{FileSystem, OpenMode};
 use cistern_store::{AccessMode, Store, StoreError, StoreOptions};
 
-use crate::chain::{Chain, ROOT, SLICE_ID, build_options};
+use crate::chain::{Chain, ROOT, SLICE_ID, SUPERBLOCK_NAMES, build_options};
 use crate::directories::read_tree;
 use crate::memory_file_system::{Faults, MemoryFileSystem};
 
@@ -37,28 +37,8 @@ fn create_draft(validator_height: u64) -> Manifest {
 }
 
 #[test]
-fn unreadable_state_is_merged_once_when_it_is_readable_again() {
-    let (chain, file_system) = populate_directory();
-    let store = chain.open_store(&file_system);
-    store.mark_epochs_verified(0..2).unwrap();
-    store.mark_epochs_saved(0..2).unwrap();
-    store.prune_epoch(0).unwrap();
-    drop(store);
-    file_system.set_faults(create_read_fault(&file_system, "state"));
-    chain.open_store(&file_system).mark_epochs_verified(2..3).unwrap();
-    file_system.set_faults(Faults::default());
-
-    // Epoch 1 is still raw, and a submission may have withdrawn its saved mark.
-    let store = chain.open_store(&file_system);
-    assert_eq!(list_marks(&store), [vec![0, 1, 2], vec![0]]);
-    store.unmark_epochs_saved(0..1).unwrap();
-    let store = chain.open_store(&file_system.copy_after_power_loss(0.0, 0));
-    assert_eq!(list_marks(&store), [vec![0, 1, 2], vec![]]);
-}
-
-#[test]
 fn damaged_record_does_not_prevent_an_open_on_a_full_disk() {
-    for name in ["format", "state", "identity.key"] {
+    for name in ["format", "identity.key"] {
         let (chain, file_system) = populate_directory();
         file_system.edit_file(name, |data| *data.last_mut().unwrap() ^= 1);
         file_system.set_faults(Faults { is_full: true, ..Default::default() });
@@ -69,10 +49,10 @@ fn damaged_record_does_not_prevent_an_open_on_a_full_disk() {
 }
 
 #[test]
-fn directory_without_state_and_tip_opens_on_a_full_disk() {
-    for names in [&["state", "headers/tip"][..], &["state", "headers/tip", "identity.key"]] {
+fn directory_without_superblock_and_tip_opens_on_a_full_disk() {
+    for names in [&["headers/tip"][..], &["headers/tip", "identity.key"]] {
         let (chain, file_system) = populate_directory();
-        names.iter().for_each(|name| file_system.delete_file(name));
+        names.iter().chain(&SUPERBLOCK_NAMES).for_each(|name| file_system.delete_file(name));
         file_system.set_faults(Faults { is_full: true, ..Default::default() });
         let store = chain.open_store(&file_system);
         assert!(store.find_fault().is_some());
@@ -84,10 +64,12 @@ fn directory_without_state_and_tip_opens_on_a_full_disk() {
 }
 
 #[test]
-fn state_with_another_slice_id_does_not_prevent_an_open_on_a_full_disk() {
+fn superblock_with_another_slice_id_does_not_prevent_an_open_on_a_full_disk() {
     let ((chain, file_system), other) = (populate_directory(), MemoryFileSystem::default());
     chain.open_store(&other).set_slice_id(SLICE_ID + 1).unwrap();
-    file_system.edit_file("state", |data| *data = other.list_files().remove("state").unwrap());
+    for name in SUPERBLOCK_NAMES {
+        file_system.edit_file(name, |data| *data = other.list_files().remove(name).unwrap());
+    }
     file_system.set_faults(Faults { is_full: true, ..Default::default() });
     let store = chain.open_store(&file_system);
     assert_eq!((store.get_slice_id(), store.check_integrity().unwrap().slice_count), (SLICE_ID, 3));
@@ -108,9 +90,8 @@ fn directory_without_a_subdirectory_opens_on_a_full_disk() {
 fn damaged_files_beyond_lost_headers_are_dropped_and_the_loss_stays_reported() {
     let (chain, file_system) = populate_directory();
     chain.open_store(&file_system).write_manifest_draft(1, &create_draft(1)).unwrap();
-    // Without the other files, only the slices show how far the chain went.
     for name in file_system.list_files().into_keys() {
-        if name == "headers/tip" || name.contains("holding") || name.starts_with("raw/") {
+        if name == "headers/tip" || name.starts_with("raw/") {
             file_system.delete_file(&name);
         }
     }
@@ -141,31 +122,21 @@ fn damaged_files_beyond_lost_headers_are_dropped_and_the_loss_stays_reported() {
 }
 
 #[test]
-fn full_disk_keeps_only_the_last_damaged_slice_beyond_lost_headers() {
+fn lost_headers_stay_reported_on_a_full_disk_after_their_damaged_slices_are_dropped() {
     let (chain, file_system) = populate_directory();
     file_system.delete_file("headers/tip");
     let names = ["slices/0000000001.slice", "slices/0000000002.slice"];
     names.iter().for_each(|name| file_system.edit_file(name, |data| *data.last_mut().unwrap() ^= 1));
     file_system.set_faults(Faults { is_full: true, ..Default::default() });
-    assert!(matches!(chain.open_store(&file_system).check_integrity(), Err(StoreError::Io { .. })));
-    assert_eq!(names.map(|name| file_system.list_files().contains_key(name)), [false, true]);
-}
-
-#[test]
-fn reserve_makes_the_marks_of_a_prune_durable_on_a_full_disk() {
-    let (chain, file_system) = populate_directory();
+    chain.open_store(&file_system).check_integrity().unwrap();
+    assert_eq!(names.map(|name| file_system.list_files().contains_key(name)), [false; 2]);
     let store = chain.open_store(&file_system);
-    store.allocate_reserve().unwrap();
-    file_system.set_faults(Faults { is_full: true, ..Default::default() });
-    // No other write may consume the reserve.
-    store.mark_epochs_saved(1..2).unwrap_err();
-    store.mark_epoch_for_pruning(0).unwrap();
-    assert!(!file_system.list_files().contains_key("state.reserve"));
-    assert_eq!(list_marks(&chain.open_store(&file_system.copy_after_power_loss(0.0, 0))), [[0], [0]]);
+    store.append_headers(&chain.verify_headers(0..5)).unwrap();
+    assert!(store.find_fault().is_some());
 }
 
 #[test]
-fn disk_that_was_full_before_a_reserve_existed_can_be_pruned() {
+fn marks_of_a_prune_are_durable_on_a_full_disk() {
     let (chain, file_system) = populate_directory();
     file_system.set_faults(Faults { is_full: true, ..Default::default() });
     let store = chain.open_store(&file_system);
@@ -248,6 +219,7 @@ fn open_rename_and_removal_that_do_not_return_are_reported() {
             .send((operation, weak_store.upgrade().and_then(|store| store.find_stalled_call(later_time))));
     }));
     store.mark_epoch_for_pruning(0).and_then(|()| store.prune_epoch(0)).unwrap();
+    store.write_blob("peers", b"1").unwrap();
     let mut unseen_operations = vec!["open", "rename", "remove"];
     for (operation, report) in receiver.try_iter() {
         assert!(
@@ -265,7 +237,7 @@ fn epoch_without_a_slice_can_be_pruned_on_a_full_disk() {
     let (chain, file_system) = (Chain::new(2, 2), MemoryFileSystem::default());
     let store = chain.open_with_headers(&file_system);
     chain.write_bodies(&store, 0..2);
-    store.sync().and_then(|()| store.allocate_reserve()).unwrap();
+    store.sync().unwrap();
     file_system.set_faults(Faults { is_full: true, ..Default::default() });
     let result = store.write_slice(0, &chain.encode_slice(0)).and_then(|()| store.prune_epoch(0));
     result.expect("known issue: prune_full_disk");

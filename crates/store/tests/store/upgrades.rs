@@ -7,37 +7,37 @@ use cistern_ledger::reference::ChainBuilder;
 use cistern_store::format::{FRAME_HEADER_BYTES, FormatError, PREAMBLE_BYTES, Preamble, encode_record};
 use cistern_store::{AccessMode, Store, StoreOptions};
 
-use crate::chain::{Chain, ROOT, SLICE_ID, assert_droplets_match, build_options, build_parameters};
+use crate::chain::{
+    Chain, ROOT, SLICE_ID, SUPERBLOCK_NAMES, assert_droplets_match, build_options, build_parameters,
+};
 use crate::memory_file_system::{Faults, MemoryFileSystem};
 
 const CERTIFICATE_FILE: &str = "headers/0000000000.certificates";
 const SLICE_FILE: &str = "slices/0000000001.slice";
 const MANIFEST_FILE: &str = "slices/0000000001.manifest";
-const DETAILS_FILE: &str = "blobs/holding-details";
 const PAYLOAD_OFFSET: usize = PREAMBLE_BYTES + FRAME_HEADER_BYTES;
 
-fn delete_new_records(file_system: &MemoryFileSystem) {
-    let names = file_system.list_files().into_keys();
-    names
-        .filter(|name| {
-            name.contains("holding")
-                || name.starts_with("superblock")
-                || name.contains("-ids-")
-                || name.ends_with(".tmp")
-        })
-        .for_each(|name| file_system.delete_file(&name));
+/// Replaces the superblock by the `state` of commit 43f87ef, and removes the records that it did not write.
+fn downgrade_directory(chain: &Chain, file_system: &MemoryFileSystem) {
+    let store = chain.open_store(&file_system.copy_after_kill());
+    let state = postcard::to_vec(&(SLICE_ID, store.get_verified_epochs(), store.get_saved_epochs())).unwrap();
+    let files = file_system.list_files();
+    let preamble = Preamble { kind: 2, version: 1, ..Preamble::parse(&files["format"]).unwrap() };
+    file_system.add_file("state", encode_record(&preamble, &state));
+    let names = files.keys().filter(|name| name.starts_with("superblock") || name.contains("-ids-"));
+    names.for_each(|name| file_system.delete_file(name));
 }
 
-/// Returns a directory with the headers and certificates of `chain`, as commit 43f87ef leaves it.
+/// Returns a directory with the blocks and certificates of `chain`, as commit 43f87ef leaves it.
 fn create_old_directory(chain: &Chain) -> MemoryFileSystem {
     let file_system = MemoryFileSystem::default();
-    drop(chain.open_with_headers(&file_system));
-    delete_new_records(&file_system);
+    chain.write_bodies(&chain.open_with_headers(&file_system), 0..chain.records.len() as u64);
+    downgrade_directory(chain, &file_system);
     file_system
 }
 
 fn create_sparse_chain(certificate_interval: u64) -> Chain {
-    Chain::with_parameters(&build_parameters(1 << 20, 4), 300, 1, certificate_interval)
+    Chain::with_parameters(&build_parameters(1 << 20, 4), 300, 1, certificate_interval).with_schedule()
 }
 
 #[test]
@@ -72,8 +72,8 @@ fn damaged_certificates_of_a_sparse_chain_are_lost_until_they_are_stored_again()
 }
 
 #[test]
-fn presumed_loss_ends_once_the_ledger_has_supplied_its_heights() {
-    let chain = create_sparse_chain(2);
+fn loss_of_unknown_heights_ends_once_the_ledger_has_supplied_them() {
+    let chain = Chain::with_parameters(&build_parameters(1 << 20, 4), 300, 1, 2);
     let file_system = create_old_directory(&chain);
     file_system.edit_file(CERTIFICATE_FILE, Vec::clear);
     let store = chain.open_store(&file_system);
@@ -111,20 +111,25 @@ fn unreadable_certificates_of_a_sparse_chain_are_lost_until_they_are_readable() 
     assert_eq!(store.find_lost_certificate(0..u64::MAX), None);
 }
 
-/// The first assertion shows why: an intact directory has the same bytes.
 #[test]
-#[should_panic(expected = "known issue: upgrade_hides_deleted_file")]
 fn certificate_file_that_is_deleted_without_holdings_is_reported() {
-    let (chain, mut sparse_chain) = (Chain::new(300, 1000), Chain::new(300, 1000));
-    sparse_chain.records[1..256].iter_mut().for_each(|record| record.certificate = None);
-    let (damaged, intact) = (create_old_directory(&chain), create_old_directory(&sparse_chain));
-    damaged.delete_file(CERTIFICATE_FILE);
-    let identity = intact.list_files().remove("identity.key").unwrap();
-    damaged.edit_file("identity.key", |data| *data = identity);
-    assert!(damaged.list_files() == intact.list_files());
+    for chain in [Chain::new(300, 1000).with_schedule(), Chain::new(600, 1000), Chain::with_handovers(600)] {
+        let file_system = create_old_directory(&chain);
+        file_system.delete_file(CERTIFICATE_FILE);
+        for _ in 0..2 {
+            assert_eq!(chain.open_store(&file_system).find_lost_certificate(0..u64::MAX), Some(1));
+        }
+        assert_eq!(chain.open_with_headers(&file_system).find_lost_certificate(0..u64::MAX), None);
+    }
+}
 
-    let height = chain.open_store(&damaged).find_lost_certificate(0..u64::MAX);
-    assert_eq!(height, Some(1), "known issue: upgrade_hides_deleted_file");
+#[test]
+fn interval_of_a_sparse_chain_that_never_had_a_file_is_no_loss() {
+    for (block_count, certificate_interval) in [(258, 256), (300, 256), (1000, 600)] {
+        let chain =
+            Chain::with_parameters(&build_parameters(1 << 20, 4), block_count, 1, certificate_interval);
+        assert_eq!(chain.open_store(&create_old_directory(&chain)).find_lost_certificate(0..u64::MAX), None);
+    }
 }
 
 #[test]
@@ -204,7 +209,7 @@ fn correct_slice_without_a_recorded_id_is_confirmed_on_a_full_disk() {
     let chain = Chain::new(20, 10);
     let file_system = create_old_slices(&chain);
     chain.write_bodies(&chain.open_store(&file_system), 0..10);
-    delete_new_records(&file_system);
+    downgrade_directory(&chain, &file_system);
     file_system.set_faults(Faults { is_full: true, ..Default::default() });
     let store = chain.open_store(&file_system);
     assert!(store.confirm_slice(0, &chain.encode_slice(0)).unwrap());
@@ -226,7 +231,7 @@ fn create_old_slices(chain: &Chain) -> MemoryFileSystem {
     let store = chain.open_with_headers(&file_system);
     (0..2).for_each(|epoch| store.write_slice(epoch, &chain.encode_slice(epoch)).unwrap());
     drop(store);
-    delete_new_records(&file_system);
+    downgrade_directory(chain, &file_system);
     file_system
 }
 
@@ -259,7 +264,7 @@ fn create_old_manifest(chain: &Chain, manifest: &VerifiedManifest) -> MemoryFile
     let store = chain.open_store(&file_system);
     store.write_manifest(manifest).and_then(|()| store.mark_epochs_saved(0..2)).unwrap();
     drop(store);
-    delete_new_records(&file_system);
+    downgrade_directory(chain, &file_system);
     file_system
 }
 
@@ -343,62 +348,20 @@ fn slice_is_kept_beside_a_false_manifest_and_beside_one_of_other_signers() {
     assert!(store.get_manifest_epochs().is_empty() && store.get_saved_epochs().contains(&1));
 }
 
-/// Applies `update` as release 0.1.0 would, which removes the temporary files and leaves the details unchanged.
-fn update_during_rollback(chain: &Chain, file_system: &MemoryFileSystem, update: impl FnOnce(&Store)) {
-    let details = file_system.list_files().remove(DETAILS_FILE).unwrap();
-    update(&chain.open_store(file_system));
-    file_system.edit_file(DETAILS_FILE, |data| *data = details);
-    let names = file_system.list_files().into_keys();
-    names.filter(|name| name.ends_with(".tmp")).for_each(|name| file_system.delete_file(&name));
-}
-
 #[test]
-fn bodies_that_were_stored_during_a_rollback_are_lost_with_their_log() {
-    let (chain, file_system) = (Chain::new(8, 10), MemoryFileSystem::default());
-    chain.write_bodies(&chain.open_with_headers(&file_system), 0..2);
-    update_during_rollback(&chain, &file_system, |store| chain.write_bodies(store, 2..6));
-    let list_lost_heights = |file_system: &MemoryFileSystem| {
-        file_system.delete_file("raw/0000000000.log");
-        Vec::from_iter(chain.open_store(file_system).get_lost_raw_heights().into_iter().flatten())
-    };
-    // Nothing shows which bodies the earlier release has stored, until the new one has synced once.
-    assert_eq!(list_lost_heights(&file_system.copy_after_kill()), Vec::from_iter(0..8));
-    drop(chain.open_store(&file_system));
-    assert_eq!(list_lost_heights(&file_system), Vec::from_iter(0..6));
-}
-
-#[test]
-fn certificates_that_were_kept_from_another_branch_during_a_rollback_are_not_returned() {
-    let (chain, fork) = (Chain::new(300, 1000), Chain::with_fork(300, 1000, 100));
-    let stale_file = create_old_directory(&chain).list_files().remove(CERTIFICATE_FILE).unwrap();
-    let file_system = MemoryFileSystem::default();
-    drop(fork.open_with_headers(&file_system));
-    update_during_rollback(&fork, &file_system, |_| {});
-    file_system.edit_file(CERTIFICATE_FILE, |data| *data = stale_file);
-    assert_eq!(fork.open_store(&file_system).read_certificates(1..256).unwrap().len(), 99);
-}
-
-/// The first assertion shows why: a directory that had only the supplied certificate has the same bytes.
-#[test]
-#[should_panic(expected = "known issue: upgrade_hides_deleted_file")]
 fn emptied_certificate_file_without_holdings_is_reported_until_all_certificates_return() {
-    let (chain, mut sparse_chain) = (create_sparse_chain(2), create_sparse_chain(2));
-    sparse_chain.records[3..256].iter_mut().for_each(|record| record.certificate = None);
-    let (dense, sparse) = (create_old_directory(&chain), create_old_directory(&sparse_chain));
-    for name in [CERTIFICATE_FILE, "identity.key"] {
-        [&dense, &sparse].into_iter().for_each(|disk| disk.edit_file(name, Vec::clear));
-    }
-    assert!(dense.list_files() == sparse.list_files());
-
-    let height = sparse_chain.open_with_headers(&dense).find_lost_certificate(4..5);
-    assert_eq!(height, Some(4), "known issue: upgrade_hides_deleted_file");
+    let mut chain = Chain::with_parameters(&build_parameters(1 << 20, 4), 300, 1, 2);
+    let file_system = create_old_directory(&chain);
+    file_system.edit_file(CERTIFICATE_FILE, Vec::clear);
+    chain.records[3..256].iter_mut().for_each(|record| record.certificate = None);
+    assert_eq!(chain.open_with_headers(&file_system).find_lost_certificate(4..5), Some(4));
 }
 
 #[test]
 fn lost_tip_is_reported_although_a_truncated_log_no_longer_shows_it() {
     let (chain, file_system) = (Chain::new(300, 1000), MemoryFileSystem::default());
     chain.write_bodies(&chain.open_with_headers(&file_system), 0..300);
-    delete_new_records(&file_system);
+    downgrade_directory(&chain, &file_system);
     file_system.delete_file("headers/tip");
     file_system.edit_file("raw/0000000000.log", |data| data.truncate(1000));
     let store = chain.open_store(&file_system);
@@ -407,47 +370,18 @@ fn lost_tip_is_reported_although_a_truncated_log_no_longer_shows_it() {
     assert_eq!(store.find_fault(), None);
 }
 
-/// The first assertion shows why: a chain of 258 blocks leaves the same bytes, apart from the log's synced length.
 #[test]
-#[should_panic(expected = "known issue: lost_tip_without_header_count")]
-fn lost_tip_without_a_header_count_is_reported_until_all_headers_return() {
-    let (chain, prefix) = (Chain::new(300, 1000), MemoryFileSystem::default());
-    chain.open_store(&prefix).append_headers(&chain.verify_headers(0..258)).unwrap();
-    let [longer, shorter] = [300, 258].map(|block_count| {
-        let (chain, file_system) = (Chain::new(block_count, 1000), prefix.copy_after_kill());
-        chain.write_bodies(&chain.open_with_headers(&file_system), 0..block_count);
-        delete_new_records(&file_system);
-        file_system.delete_file("headers/tip");
-        file_system.edit_file("raw/0000000000.log", |data| data.truncate(1000));
-        file_system
-    });
-    let list_files = |file_system: &MemoryFileSystem| {
-        let mut files = file_system.list_files();
-        // The synced length bounds the lost bytes, but the bodies can have any length.
-        files.get_mut("raw/0000000000.log").unwrap()[PREAMBLE_BYTES..][..12].fill(0);
-        files
-    };
-    assert!(list_files(&longer) == list_files(&shorter));
-
-    let store = chain.open_store(&longer);
-    assert!(store.find_fault().is_some());
-    store.append_headers(&chain.verify_headers(257..258)).unwrap();
-    assert!(store.find_fault().is_some(), "known issue: lost_tip_without_header_count");
-}
-
-/// The first assertion shows why: a node that has only received the headers has the same bytes.
-#[test]
-#[should_panic(expected = "known issue: upgrade_hides_deleted_file")]
 fn raw_log_that_is_deleted_without_holdings_is_reported() {
-    let (chain, file_system) = (Chain::new(20, 100), MemoryFileSystem::default());
-    chain.write_bodies(&chain.open_with_headers(&file_system), 0..20);
-    delete_new_records(&file_system);
-    file_system.delete_file("raw/0000000000.log");
-    let intact = create_old_directory(&chain);
-    [&file_system, &intact].into_iter().for_each(|disk| disk.edit_file("identity.key", Vec::clear));
-    assert!(file_system.list_files() == intact.list_files());
-    let lost_heights = chain.open_store(&file_system).get_lost_raw_heights();
-    assert!(!lost_heights.is_empty(), "known issue: upgrade_hides_deleted_file");
+    for (epoch_block_count, epoch, expected) in [(100, 0, 0..20), (8, 1, 8..16), (8, 2, 16..20)] {
+        let (chain, file_system) = (Chain::new(20, epoch_block_count), MemoryFileSystem::default());
+        chain.write_bodies(&chain.open_with_headers(&file_system), 0..20);
+        downgrade_directory(&chain, &file_system);
+        let names = file_system.list_files().into_keys();
+        names
+            .filter(|name| name.starts_with(&format!("raw/{epoch:010}")))
+            .for_each(|name| file_system.delete_file(&name));
+        assert_eq!(Vec::from_iter(chain.open_store(&file_system).get_lost_raw_heights()), [expected]);
+    }
 }
 
 #[test]
@@ -459,10 +393,12 @@ fn integrity_check_reports_a_deleted_record_until_a_writable_store_has_synced() 
         let report = Store::open_with(ROOT, &chain.genesis, options).unwrap().check_integrity().unwrap();
         Vec::from_iter(report.damage.iter().map(|damage| damage.path.display().to_string()))
     };
+    drop(chain.open_store(&original));
     assert!(list_damaged_paths(&original).is_empty());
-    for name in ["state", "identity.key", MANIFEST_FILE] {
-        let file_system = original.copy_after_kill();
-        file_system.delete_file(name);
+    for names in [&SUPERBLOCK_NAMES[..], &["identity.key"], &[MANIFEST_FILE]] {
+        let (file_system, name) = (original.copy_after_kill(), names[0]);
+        chain.write_bodies(&chain.open_store(&file_system), 0..20);
+        names.iter().for_each(|name| file_system.delete_file(name));
         assert_eq!(list_damaged_paths(&file_system), [format!("{ROOT}/{name}")]);
         drop(chain.open_store(&file_system));
         assert!(list_damaged_paths(&file_system).is_empty(), "{name}");
@@ -473,6 +409,7 @@ fn integrity_check_reports_a_deleted_record_until_a_writable_store_has_synced() 
 fn repair_nearly_certified_interval(edit: fn(&mut Vec<u8>)) -> [Option<u64>; 2] {
     let mut chain = Chain::new(800, 1000);
     chain.records[300].certificate = None;
+    let chain = chain.with_schedule();
     let file_system = create_old_directory(&chain);
     file_system.edit_file("headers/0000000001.certificates", edit);
     let first_height = chain.open_store(&file_system).find_lost_certificate(0..u64::MAX);
@@ -481,17 +418,16 @@ fn repair_nearly_certified_interval(edit: fn(&mut Vec<u8>)) -> [Option<u64>; 2] 
 }
 
 #[test]
-fn stored_count_ends_the_loss_of_a_damaged_file_beside_a_wholly_certified_interval() {
-    assert_eq!(repair_nearly_certified_interval(|data| data[10_000] ^= 1), [Some(300), None]);
+fn loss_of_a_damaged_file_beside_a_wholly_certified_interval_ends_once_its_certificates_return() {
+    assert_eq!(repair_nearly_certified_interval(|data| data[10_000] ^= 1), [Some(398), None]);
     assert_eq!(repair_nearly_certified_interval(|data| data[PAYLOAD_OFFSET] ^= 1), [None, None]);
 }
 
 #[test]
-#[should_panic(expected = "known issue: presumed_loss_never_ends")]
 fn loss_of_a_truncated_file_beside_a_wholly_certified_interval_ends_once_its_certificates_return() {
     let [first_height, last_height] = repair_nearly_certified_interval(|data| data.truncate(10_000));
-    assert_eq!(first_height, Some(300));
-    assert_eq!(last_height, None, "known issue: presumed_loss_never_ends");
+    assert_eq!(first_height, Some(398));
+    assert_eq!(last_height, None);
 }
 
 #[test]
@@ -509,9 +445,8 @@ fn damaged_count_does_not_end_the_loss_of_a_truncated_file() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: presumed_loss_never_ends")]
 fn loss_of_an_emptied_file_beside_a_wholly_certified_interval_ends_once_its_certificates_return() {
     let [first_height, last_height] = repair_nearly_certified_interval(Vec::clear);
     assert_eq!(first_height, Some(257));
-    assert_eq!(last_height, None, "known issue: presumed_loss_never_ends");
+    assert_eq!(last_height, None);
 }

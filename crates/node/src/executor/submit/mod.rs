@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering;
 
 use cistern_ledger::{ChainError, ChainVerifier, HeaderBatch, VerifiedHeaders};
-use cistern_protocol::{JobError, LocalError, SliceOffers};
+use cistern_protocol::{JobError, LocalError};
 use cistern_store::{Damage, LostData, Store, StoreError};
 
 use self::input::{LocatedRecord, RecordInput};
@@ -85,11 +85,7 @@ impl From<io::Error> for SubmitError {
 }
 
 /// Durably stores the block stream `source`, and returns the first height whose block the node still needs.
-pub(super) fn submit_blocks(
-    context: &Context,
-    mut source: impl Read + Seek,
-    offers: &SliceOffers,
-) -> Result<u64, SubmitError> {
+pub(super) fn submit_blocks(context: &Context, mut source: impl Read + Seek) -> Result<u64, SubmitError> {
     if context.store.inspect_superblock(|superblock| superblock.is_leaving) {
         return Err(SubmitError::Leaving);
     }
@@ -117,7 +113,7 @@ pub(super) fn submit_blocks(
         if let Some(damaged) = damaged_heights.overlapping(&heights).next().filter(|_| !heights.is_empty()) {
             return Err(LocalError(format!("the headers of heights {damaged:?} are damaged")).into());
         }
-        Ok(find_needed_height(context, offers, heights.end))
+        Ok(find_needed_height(context, heights.end))
     };
     match result {
         Ok((heights, has_uncertified_record)) => {

@@ -2,20 +2,17 @@
 
 use std::ops::Range;
 
-use cistern_protocol::SliceOffers;
-
 use crate::executor::context::Context;
 
 /// Returns the first height whose header, body or lost certificate the node needs from a ledger at `ledger_height`.
 ///
 /// A header shows only that a body once existed, so every body that is not stored raw is needed. The exception is an
-/// epoch behind the ledger whose slice the node holds, or that was found saved. If part of it is raw, peers must also
-/// still offer it. Offers never excuse a body that damage has removed from an unsaved epoch: this node may have had the
-/// only copy.
+/// epoch behind the ledger whose slice the node holds, or that was found saved. That never excuses a lost body: this node may
+/// have had the only copy.
 ///
-/// No epoch ahead of the ledger is skipped: it may have been lost since it was found saved, and offers may be lies.
-pub(super) fn find_needed_height(context: &Context, offers: &SliceOffers, ledger_height: u64) -> u64 {
-    let (store, min_slice_count) = (&context.store, context.genesis.coding.min_saved_slices);
+/// No epoch ahead of the ledger is skipped: it may have been lost since it was found saved.
+pub(super) fn find_needed_height(context: &Context, ledger_height: u64) -> u64 {
+    let store = &context.store;
     let (raw_heights, lost_heights) = (store.get_raw_heights(), store.get_lost_raw_heights());
     let (slice_epochs, saved_epochs) = (store.get_slice_epochs(), store.get_saved_epochs());
     let find_in_gap = |gap: Range<u64>| {
@@ -24,8 +21,7 @@ pub(super) fn find_needed_height(context: &Context, offers: &SliceOffers, ledger
             let Some(epoch) = store.find_epoch(height) else { return Some(height) };
             let heights = epoch.get_heights();
             let is_coded = (saved_epochs.contains(&epoch.index) || slice_epochs.contains(&epoch.index))
-                && !lost_heights.overlaps(&heights)
-                && (!raw_heights.overlaps(&heights) || offers.has_slices(epoch.index, min_slice_count));
+                && !lost_heights.overlaps(&heights);
             if height >= ledger_height || !is_coded {
                 return Some(height);
             }

@@ -153,6 +153,17 @@ impl MemoryFileSystem {
         state.disk.inodes[inode] = Inode::new(data);
     }
 
+    /// Creates a file and its directory durably.
+    pub fn add_file(&self, name: &str, data: Vec<u8>) {
+        let (path, disk) = (Path::new(ROOT).join(name), &mut self.state.lock().disk);
+        let entries = [Entry::File(disk.inodes.len())].into_iter().chain(std::iter::repeat(Entry::Directory));
+        disk.inodes.push(Inode::new(data));
+        for ((path, parent), entry) in path.ancestors().zip(path.ancestors().skip(1)).zip(entries) {
+            disk.update_entries(vec![(path.to_owned(), Some(entry))]);
+            disk.sync_directory(parent);
+        }
+    }
+
     /// Changes a file only on the device, so that regular reads see the change after a power loss.
     pub fn edit_device_copy(&self, name: &str, edit: impl FnOnce(&mut Vec<u8>)) {
         let inode = self.find_inode(name);

@@ -1,31 +1,15 @@
-//! The heights that the certificate files should hold. An intact file never holds fewer than it once did.
+//! The heights that the certificate files must hold. An intact file never holds fewer than it once did.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use cistern_code::certificates::{HeightMask, IntervalSummary, get_interval, get_interval_heights};
 use rangemap::RangeSet;
-use serde::{Deserialize, Serialize};
 
-use super::{CertificateFiles, Summaries, get_file_id};
+use super::{CertificateFiles, MAX_UNSAVED_SUMMARY_COUNT, Summaries, get_file_id};
 use crate::error::Result;
 
-/// What is known of a damaged file whose heights no record lists.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(crate) struct PresumedLoss {
-    /// The heights that the file may have had.
-    pub heights: HeightMask,
-    /// It had at least this many of them. The others count as lost until that many are held.
-    pub min_count: u32,
-}
-
 impl Summaries {
-    fn get_presumed_heights(&self, interval: u64) -> Option<HeightMask> {
-        let loss = self.presumed_losses.get(&interval)?;
-        let missing_heights = loss.heights - self.get_held_heights(interval);
-        ((loss.heights - missing_heights).count_heights() < loss.min_count).then_some(missing_heights)
-    }
-
     pub fn get_held_heights(&self, interval: u64) -> HeightMask {
         self.entries
             .get(&interval)
@@ -34,36 +18,57 @@ impl Summaries {
     }
 
     pub fn mark_saved(&mut self) {
-        let mut expected_heights = std::mem::take(&mut self.expected_heights);
-        expected_heights.retain(|interval, heights| {
-            *heights != self.get_held_heights(*interval) || self.presumed_losses.contains_key(interval)
-        });
-        (self.expected_heights, self.unsaved_count) = (expected_heights, 0);
+        (self.required_heights, self.unsaved_count) = (self.list_incomplete_intervals(), 0);
+    }
+
+    fn list_incomplete_intervals(&self) -> BTreeMap<u64, HeightMask> {
+        let mut required_heights = self.required_heights.clone();
+        required_heights.retain(|&interval, heights| *heights != self.get_held_heights(interval));
+        required_heights
     }
 }
 
 impl CertificateFiles {
-    pub fn get_expected_heights(&self) -> BTreeMap<u64, HeightMask> {
-        self.summaries.lock().expected_heights.clone()
-    }
-
-    /// `saved_heights` are newer than the saved summaries, and so replace what those expect.
-    pub fn load_expected_heights(&self, saved_heights: &BTreeMap<u64, HeightMask>) {
-        let mut summaries = self.summaries.lock();
-        for (&interval, &heights) in saved_heights {
-            let heights = heights | summaries.get_held_heights(interval);
-            summaries.expected_heights.insert(interval, heights);
+    /// Returns the required heights that the summaries file lacks after the next [`save_summaries`](Self::save_summaries).
+    pub fn get_required_heights(&self) -> BTreeMap<u64, HeightMask> {
+        let summaries = self.summaries.lock();
+        if summaries.unsaved_count < MAX_UNSAVED_SUMMARY_COUNT {
+            summaries.required_heights.clone()
+        } else {
+            summaries.list_incomplete_intervals()
         }
     }
 
-    /// Returns the first interval from `first_interval` on whose file lacks expected heights, and those heights.
+    /// Counts the given heights of each interval as lost while they are not held.
+    pub fn require_heights(&self, intervals: impl IntoIterator<Item = (u64, HeightMask)>) {
+        let mut summaries = self.summaries.lock();
+        for (interval, heights) in intervals {
+            let heights = heights | summaries.get_held_heights(interval);
+            let required = summaries.required_heights.entry(interval).or_default();
+            *required = *required | heights;
+        }
+    }
+
+    /// `intervals` are from the superblock. It is newer than the summaries file, and so replaces what that requires.
+    pub fn load_required_heights(&self, intervals: impl IntoIterator<Item = (u64, HeightMask)>) {
+        let mut summaries = self.summaries.lock();
+        for (interval, heights) in intervals {
+            let heights = heights | summaries.get_held_heights(interval);
+            summaries.required_heights.insert(interval, heights);
+        }
+    }
+
+    /// Returns whether `interval` holds no height, and nothing lists the heights that it had.
+    pub fn is_unknown(&self, interval: u64) -> bool {
+        let summaries = self.summaries.lock();
+        !summaries.required_heights.contains_key(&interval) && summaries.get_held_heights(interval).is_empty()
+    }
+
+    /// Returns the first interval from `first_interval` on whose file lacks required heights, and those heights.
     pub fn find_missing_heights(&self, first_interval: u64) -> Option<(u64, HeightMask)> {
         let summaries = self.summaries.lock();
-        (summaries.expected_heights.range(first_interval..))
-            .map(|(&interval, &heights)| {
-                let presumed_heights = summaries.get_presumed_heights(interval).unwrap_or_default();
-                (interval, (heights - summaries.get_held_heights(interval)) | presumed_heights)
-            })
+        (summaries.required_heights.range(first_interval..))
+            .map(|(&interval, &heights)| (interval, heights - summaries.get_held_heights(interval)))
             .find(|entry| !entry.1.is_empty())
     }
 
@@ -76,21 +81,6 @@ impl CertificateFiles {
             .chunk_by(|left, right| left + 1 == *right)
             .map(|run| run[0]..run[0] + run.len() as u64)
             .collect()
-    }
-
-    /// Also returns those that have ended.
-    pub fn get_presumed_losses(&self) -> BTreeMap<u64, PresumedLoss> {
-        self.summaries.lock().presumed_losses.clone()
-    }
-
-    /// An interval keeps its first presumed loss, so that none that has ended returns.
-    pub fn add_presumed_losses(&self, losses: BTreeMap<u64, PresumedLoss>) {
-        let mut summaries = self.summaries.lock();
-        for (interval, loss) in losses {
-            let held_heights = summaries.get_held_heights(interval);
-            summaries.expected_heights.entry(interval).or_insert(held_heights);
-            summaries.presumed_losses.entry(interval).or_insert(loss);
-        }
     }
 
     /// Durably removes the certificates from `first_height` to the end of its interval, and each shard that has one of
@@ -123,11 +113,8 @@ impl CertificateFiles {
     fn forget_heights(&self, interval: u64, heights: HeightMask) {
         let mut summaries = self.summaries.lock();
         let held_heights = summaries.get_held_heights(interval);
-        if let Some(expected) = summaries.expected_heights.get_mut(&interval) {
-            *expected = (*expected - heights) | held_heights;
-        }
-        if let Some(loss) = summaries.presumed_losses.get_mut(&interval) {
-            loss.heights = loss.heights - (heights - held_heights);
+        if let Some(required) = summaries.required_heights.get_mut(&interval) {
+            *required = (*required - heights) | held_heights;
         }
     }
 }

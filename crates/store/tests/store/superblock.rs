@@ -1,0 +1,106 @@
+//! The copies of the superblock under damage, power loss and a full disk.
+
+use cistern_ledger::BlockPin;
+use cistern_store::{Store, Superblock};
+
+use crate::chain::{Chain, SUPERBLOCK_NAMES};
+use crate::memory_file_system::{Faults, MemoryFileSystem};
+
+/// Returns a directory with a pin, a pruned epoch, a raw epoch and a tail.
+fn populate_directory() -> (Chain, MemoryFileSystem, Superblock) {
+    let (chain, file_system) = (Chain::new(5, 2), MemoryFileSystem::default());
+    let store = chain.open_with_headers(&file_system);
+    chain.write_bodies(&store, 0..5);
+    (0..2).for_each(|epoch| store.write_slice(epoch, &chain.encode_slice(epoch)).unwrap());
+    store.mark_epochs_saved(0..2).and_then(|()| store.prune_epoch(0)).unwrap();
+    let pin = BlockPin { height: 3, id: chain.records[3].header.id };
+    store.update_superblock(|superblock| superblock.pin = Some(pin)).and_then(|()| store.sync()).unwrap();
+    let superblock = get_superblock(&store);
+    assert_eq!(superblock.durable_tip, Some(BlockPin { height: 4, id: chain.records[4].header.id }));
+    (chain, file_system, superblock)
+}
+
+fn get_superblock(store: &Store) -> Superblock {
+    store.inspect_superblock(Superblock::clone)
+}
+
+#[test]
+fn any_one_copy_restores_the_others() {
+    let (chain, original, expected) = populate_directory();
+    let faults: [fn(&MemoryFileSystem, &str); 3] = [
+        MemoryFileSystem::delete_file,
+        |file_system, name| file_system.edit_file(name, |data| data[60] ^= 1),
+        |file_system, name| file_system.edit_file(name, |data| data.truncate(60)),
+    ];
+    for apply_fault in faults {
+        let file_system = original.copy_after_kill();
+        for intact_name in SUPERBLOCK_NAMES {
+            let names = SUPERBLOCK_NAMES.into_iter().filter(|&name| name != intact_name);
+            names.for_each(|name| apply_fault(&file_system, name));
+            assert_eq!(get_superblock(&chain.open_store(&file_system)), expected, "{intact_name}");
+        }
+    }
+}
+
+#[test]
+fn running_store_repairs_its_copies() {
+    let (chain, file_system, expected) = populate_directory();
+    let store = chain.open_store(&file_system);
+    SUPERBLOCK_NAMES.iter().for_each(|name| file_system.delete_file(name));
+    store.recover_files().unwrap();
+    assert_eq!(get_superblock(&chain.open_store(&file_system.copy_after_power_loss(0.0, 0))), expected);
+}
+
+#[test]
+fn unreadable_or_outdated_copy_changes_nothing() {
+    for name in SUPERBLOCK_NAMES {
+        let (chain, file_system, expected) = populate_directory();
+        let old_copy = file_system.list_files().remove(name).unwrap();
+        file_system.set_faults(Faults { inaccessible_name: Some(name.into()), ..Default::default() });
+        let store = chain.open_store(&file_system);
+        assert_eq!(get_superblock(&store), expected);
+        store.unmark_epochs_saved(1..2).unwrap();
+        drop(store);
+        file_system.set_faults(Faults::default());
+        file_system.edit_file(name, |data| *data = old_copy);
+        assert!(!chain.open_store(&file_system).get_saved_epochs().contains(&1), "{name}");
+    }
+}
+
+#[test]
+fn update_on_a_full_disk_is_atomic_at_every_write() {
+    let (chain, original, old_superblock) = populate_directory();
+    let mut new_superblock = old_superblock.clone();
+    (new_superblock.halt, new_superblock.is_leaving) = (old_superblock.durable_tip, true);
+    // Each copy takes a write and a sync.
+    for write_count in 0..=6 {
+        let file_system = original.copy_after_kill();
+        let store = chain.open_store(&file_system);
+        let failing_writes = file_system.get_write_count() + write_count..u64::MAX;
+        file_system.set_faults(Faults { failing_writes, is_full: true, ..Default::default() });
+        let result = store.update_superblock(|superblock| *superblock = new_superblock.clone());
+        assert_eq!(result.is_ok(), write_count >= 2);
+        assert_eq!(get_superblock(&store) == new_superblock, result.is_ok());
+        for seed in 0..20 {
+            let found = get_superblock(&chain.open_store(&file_system.copy_after_power_loss(0.5, seed)));
+            assert!(
+                found == new_superblock || result.is_err() && found == old_superblock,
+                "{write_count}, {seed}"
+            );
+        }
+    }
+}
+
+#[test]
+fn nothing_is_released_without_a_valid_copy_until_it_is_saved_again() {
+    let (chain, file_system, _) = populate_directory();
+    SUPERBLOCK_NAMES.iter().for_each(|name| file_system.edit_file(name, |data| data[60] ^= 1));
+    file_system.set_faults(Faults { is_full: true, ..Default::default() });
+    assert_eq!(chain.open_store(&file_system).get_startup_damage().len(), 3);
+    let store = chain.open_store(&file_system);
+    assert!(store.get_saved_epochs().is_empty() && store.get_startup_damage().is_empty());
+    assert!(store.get_lost_raw_heights().into_iter().flatten().eq(0..2));
+    assert_eq!(get_superblock(&store).inherited_next_height, 0);
+    store.mark_epochs_saved(0..1).unwrap();
+    assert!(store.get_lost_raw_heights().is_empty());
+}

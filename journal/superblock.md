@@ -1,0 +1,46 @@
+# The superblock: loss is required minus present
+
+## The problem
+
+Release 0.2.0 told a lost file from one that never existed by seven records: `state`, two copies of `holdings`, `holding-details`,
+`lost-tip`, `sealed-epoch-count` and `manifest-epochs`, with a rollback marker and a reserve file. A missing record meant "nothing was
+held", so a fault that took a record together with the data hid the loss. Heuristics covered parts of that: the count in a damaged
+certificate file, the density of its neighbors, and prefixes of 1,024 block ids. Each ended some loss too early or never.
+
+## The design
+
+One record states what the directory must hold. With no valid copy, everything that is not proven saved is required.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Copies | Three files, overwritten and synced in turn, the newest last | A rename needs free space. Writing two of three saves a sync, but the survivor of a double fault could then lack a halt. Copies in subdirectories could be replaced by those of another directory through a late mount. |
+| A torn copy | Repaired without a report | Reporting it would make `verify` exit 1 after an ordinary power loss. |
+| Size | 1,024 ranges a set, under 200 KiB. Required sets lose their shortest gaps, and released ones their shortest ranges. | Refusing an update would stop a fragmented node. |
+| Certificates | Run-length masks for the intervals that the summaries file lacks, filtered by the schedule | A mask for every interval is 900 KB on an irregular chain of 7 million blocks. |
+| A damaged payload, which an open indexes as present | Its epoch is marked, and the open reads that log | A list of lost heights; reading every unsealed log at each start. |
+| Migration on a full disk | The superblock stays in memory, and a prune writes it after freeing space. A crash in between overstates a loss. | Reusing the block of `state` in place: a torn write would lose all marks. |
+| 404 | Only from a ready node | A stored flag for "was ready once": a volume with an older, valid directory has it set. The cost is 503 on a halted chain. |
+| `next_height` | An epoch behind the ledger is excused if it has a slice and lacks no required body | The old rule also asked for 200 offers if the epoch was partly raw, which 60 peers cannot give. A restoration that is interrupted must now be resumed by its client. |
+
+## A wrong guess
+
+The migration first required every certificate file of a directory without `holdings` whose remaining certificates were dense. The oldest
+fixture refuted it: 9c8b573 keeps every certificate of the open segment and writes no file. Its directory equals one of 43f87ef that has
+lost all its files. The rule now needs a surviving file or a schedule.
+
+## Limits
+
+In each case, the directory equals an intact one, so no rule can report the first and spare the second.
+
+- **Damage that nobody has read.** Bytes show their decay only to a read, and can decay between any read and the response. No read returns
+  them, the first read reports them, and the scrub bounds the delay. Reading all unsaved bodies for each POST took
+  [109 to 144 ms instead of 16 to 31](bugs/unread_damage_skipped.md) with 1 GB, and only shortens the window. A 200 promises durability on a working disk.
+- **A directory that is covered while its node is stopped.** The next process [cannot see below the mount](bugs/late_mount_hides_blocks.md), and nothing
+  is destroyed. The defect was the 404, which is now 503 until the node is ready. A node whose volume is under 20 blocks behind, and
+  whose peers have no later block, is rightly ready, and answers 404 for those blocks.
+- **Files that were deleted under 43f87ef or 9c8b573,** which recorded nothing. A directory without its oldest raw logs and their markers is that of an
+  importer: the epochs are not saved, and reads get 503, but `next_height` skips them. Without a schedule, one that lacks all certificate files is that of 9c8b573, and
+  one of a sparse ledger that lacks a file is that of a ledger without certificates in that interval. Requiring them would send the ledger of every intact importer through all
+  history, and would withhold blocks of intact sparse directories. A schedule ends both cases of certificates.
+
+The dense rule errs the other way for a directory of 43f87ef whose certificates start exactly at an interval. It withholds the earlier blocks until a schedule is declared.
