@@ -21,12 +21,18 @@ range. Below an anchor, a header is stored only if it is that block's ancestor. 
 | Descend from the anchor, keep the batches, and replay them | Rejected. Ids do not commit to certificates, so a false one shows only in the replay, long after its sender could be blamed. |
 | Descend, keep one id for each checkpoint and handover, then sync as usual | Chosen. Each response is proven true or false on arrival. It downloads those headers twice: 44 more bytes a block, beside about 12 KB of slice for a block of 1 MB. |
 
+`pin_beside_long_range_fork.py` with 512,001 blocks of 64 bytes, in the dev profile on four shared cores, rebuilt in 10.2, 8.8 and 8.4 s
+with a pin and two forged seeds, and downloaded 80 MB. Alternate runs with neither took 9.7, 8.1 and 8.7 s, and 56 MB. With 10,241
+blocks and a pin it took 1.6 s.
+
 A truncated response is legal, and links nothing in the descent. The first plan halved one shared range length after each, which would
 have let a fast liar hold everyone at one header a round trip. The length is now per peer, and no request waits for such a peer.
 The first build still stalled beside a sole truncating peer: the fetch engine sends an overdue need to any peer, whatever its caller has excluded.
 
 A ledger and an archive only ascend, and are no adversaries. A POST stages its headers in an unnamed file and gets 409, and an `import`
 reads ahead. Neither survives a restart. So an `import` that ends below an anchor fails, where it used to restore a part.
+The first build overlooked a tip file that is intact but detached by other damage. It can have the only copy of the newest headers, so nothing
+could link, as `damaged_epoch_log_overwrites_tip.py` showed. Its headers are anchors now.
 
 The evidence of cleared forks, the comparison with stored data, the peers' pending headers and the confirmation by a current certificate
 are deleted. Epoch ids and bundle ids stay: they protect a directory that has lost its superblock too, or whose `headers/` was replaced.

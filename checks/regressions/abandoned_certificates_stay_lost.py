@@ -17,6 +17,7 @@ CERTIFICATE_PERIOD = 4
 
 def check_kept_branch() -> Verdict:
     abandoned_chain = Chain(body_bytes=16_000).generate_history(BLOCK_COUNT)
+    abandoned_chain.has_schedule = False
     kept_chain = abandoned_chain.create_fork(FORK_HEIGHT)
     for height in range(FORK_HEIGHT, BLOCK_COUNT):
         kept_chain.append_block(is_certified=height % CERTIFICATE_PERIOD == 0 or height == BLOCK_COUNT - 1)

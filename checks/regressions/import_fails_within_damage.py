@@ -1,6 +1,6 @@
-"""An `import` that ends within damaged headers exits 0, also if the slice of their raw epoch is damaged.
+"""An `import` that ends within damaged headers names the height that it needs, and one that reaches it exits 0.
 
-With CISTERN_CONTROL=1, only the headers are damaged.
+The slice of their raw epoch is damaged too. With CISTERN_CONTROL=1, only the headers are damaged.
 """
 
 from pathlib import Path
@@ -20,7 +20,10 @@ def check_import() -> Verdict:
     if not IS_CONTROL:
         flip_bit(list_files(node.data_directory, "*.slice")[0], DROPLET_OFFSET)
     result = run_subcommand(node, "import", chain.write_records(Path("archive.blocks"), range(200)))
-    return Verdict(result.exit_code == 0, f"import of heights 0 to 199: {result}")
+    is_height_named = result.exit_code == 1 and "known block at height 256" in str(result)
+    repeat = run_subcommand(node, "import", chain.write_records(Path("archive.blocks"), range(257)))
+    is_repaired = repeat.exit_code == 0 and node.run_verify().exit_code == 0
+    return Verdict(is_height_named and is_repaired, f"heights 0 to 199: {result}; heights 0 to 256: {repeat}")
 
 
 if __name__ == "__main__":

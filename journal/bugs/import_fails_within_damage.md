@@ -6,3 +6,5 @@
 - **Fix:** it logs the damage and leaves the slice to a later import or to the node.
 - **Cost:** none.
 - **Tests:** `input_may_end_within_the_damaged_headers_of_a_raw_epoch_without_a_slice`, `checks/regressions/import_fails_within_damage.py`.
+
+Since headers must [link by hash](../pinned-block.md#anchors), such an import fails again, and names the height that it needs.

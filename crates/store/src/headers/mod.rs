@@ -53,6 +53,8 @@ pub(crate) struct HeaderStore {
     partial_segments: Mutex<BTreeMap<u64, Arc<HeaderSegment>>>,
     /// Set if the open could not use the tip file: the header count that the file still showed, or else 0.
     pub lost_tip_height: Option<u64>,
+    /// The segments of intact tip files that the chain does not reach. A later open replays them.
+    pub detached_segments: Vec<HeaderSegment>,
     /// The open segment of the durable tip. It is the only durable copy of its headers until its pack is synced.
     durable_segment: Mutex<Option<Arc<HeaderSegment>>>,
     /// The headers of one segment, by height.
@@ -79,6 +81,7 @@ impl HeaderStore {
             damaged_heights: Mutex::default(),
             partial_segments: Mutex::default(),
             lost_tip_height: Some(0),
+            detached_segments: Vec::new(),
             durable_segment: Mutex::default(),
             cached_headers: Mutex::default(),
             large_segment_lock: Mutex::default(),
@@ -113,7 +116,8 @@ impl HeaderStore {
         {
             if segment.get_heights().end > store.get_next_height() {
                 // This fails if the replay ended elsewhere, and then the chain ends there.
-                let _ = store.state.get_mut().replay_segment(&*genesis.ledger, segment);
+                let result = store.state.get_mut().replay_segment(&*genesis.ledger, segment.clone());
+                store.detached_segments.extend(result.is_err().then_some(segment));
             }
         }
         Arc::make_mut(&mut store.state.get_mut().open_segment).apply_schedule(genesis.get_declarations());

@@ -175,6 +175,19 @@ impl Store {
         Ok(if anchored_heights.contains(&(end_height - 1)) { linked_end } else { u64::MAX })
     }
 
+    /// Makes anchors of the headers in intact tip files beyond the chain. No input may have another copy of them.
+    pub(super) fn link_detached_segments(&self) -> Result<()> {
+        for segment in &self.headers.detached_segments {
+            let headers = segment.expand_headers(&*self.genesis.ledger).unwrap_or_default();
+            let (linked_end, anchored_heights) = (self.link_headers(&headers)?, self.get_anchored_heights());
+            let blocks = headers.iter().map(|header| BlockPin { height: header.height, id: header.id });
+            self.add_anchors(
+                blocks.filter(|block| block.height < linked_end && anchored_heights.contains(&block.height)),
+            );
+        }
+        Ok(())
+    }
+
     /// Adds anchors until the store is closed. The caller must have verified that each is an ancestor of a known block.
     pub fn add_anchors(&self, ancestors: impl IntoIterator<Item = BlockPin>) {
         self.hash_links

@@ -255,7 +255,7 @@ impl Store {
         _ = store.record_epoch_ids();
         store.load_statements()?;
         store.load_key_copies()?;
-        if let Err(error) = store.adopt_fork_evidence() {
+        if let Err(error) = store.adopt_fork_evidence().and(store.link_detached_segments()) {
             tracing::warn!("{error}");
         }
         Ok(store)
