@@ -22,6 +22,9 @@ slewing does not. A node whose own clock is slow needs a quorum for its estimate
 The cost: a correct node in a network of under 16 subnets, with most seeds retired and no time service, is not ready after a reboot until its
 operator acts. The reason names the three remedies.
 
+A wrong guess: with a confirmed clock, the wait for a first peer looked redundant. Without it, a restarted node was ready before it had seen any raw
+offer, which `a_node_that_has_its_slices_is_not_ready_before_it_has_reviewed_the_first_offers` caught.
+
 ## The kernel
 
 By adjtimex(2), the call returns `TIME_ERROR` while `STA_UNSYNC` or `STA_CLOCKERR` is set, and needs no privilege with `modes` zero. The

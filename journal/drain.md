@@ -25,6 +25,15 @@ cost is that a node whose audit fails beside a raw holder stores saved epochs un
 
 A joiner still waits for the epochs that most of its connected holders keep raw. That is a convenience, and no promise.
 
+## Results
+
+On loopback, a sole holder of 24 MB drains in 2.2 s to a named successor, in 2.6 s to a quorum of three peers, and in 2.0 s to a node of 0.2.0
+(one run each of `drain_keeps_everything`). Three holders of 201 MB, with uplinks of 10 Mbit/s, are replaced within 122 to 169 s, set-up included.
+
+The first version passed its protocol tests and timed out on processes: a node announced only what its peer lacked, so a successor never told the
+leaving node that it had the bodies. It now tells a leaving peer of every change. A node of 0.2.0 may do so only with its next clock report, after
+8 block intervals or at most 10 minutes.
+
 ## Limits
 
 - **No loss bound under 112 nodes.** If each of `n` nodes stores 1.5% of history, 60% of them store `0.009 n` of it, which is less than the history
