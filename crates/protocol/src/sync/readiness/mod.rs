@@ -96,6 +96,10 @@ impl Readiness {
             self.next_review_at = now.monotonic;
         }
         let is_new_voter = self.peer_clocks.observe_clock(now, peer, clock_unix_ms);
+        // A short run must record its confirmation too.
+        if is_new_voter && peer.is_outbound {
+            self.next_review_at = now.monotonic;
+        }
         self.has_new_later_voter |=
             is_new_voter && i128::from(clock_unix_ms) > i128::from(now.unix_ms) + self.get_allowance_ms();
     }
