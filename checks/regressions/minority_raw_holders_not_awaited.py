@@ -37,9 +37,11 @@ def replace_nodes(chain: Chain, archive_path: Path, old_node_count: int) -> list
     for index, node in enumerate(new_nodes):
         start_nodes([node], seed_addresses, "--slice-id", index % old_node_count)
     require_nodes(new_nodes, JOIN_TIMEOUT_S, ready=True)
-    for node in nodes:
+    for node in old_nodes:
         retire_node(node, new_nodes)
     raw_counts = [node.get_status()["unsaved_epoch_count"] for node in new_nodes]
+    for node in new_nodes:
+        node.stop_process()
     log_progress(f"{old_node_count} raw holders:", raw_counts)
     return sorted(raw_counts)
 
