@@ -22,7 +22,10 @@ One record states what the directory must hold. With no valid copy, everything t
 | 404 | Only from a ready node | A stored flag for "was ready once": a volume with an older, valid directory has it set. The cost is 503 on a halted chain. |
 | `next_height` | An epoch behind the ledger is excused if it has a slice and lacks no required body | The old rule also asked for 200 offers if the epoch was partly raw, which 60 peers cannot give. A restoration that is interrupted must now be resumed by its client. |
 
-## A wrong guess
+## Wrong guesses
+
+A sole copy was first overwritten in place, so that a nearly full disk could still update it. The test of a power loss at each write of the
+migration tore it. A sole valid copy is now only replaced by a rename.
 
 The migration first required every certificate file of a directory without `holdings` whose remaining certificates were dense. The oldest
 fixture refuted it: 9c8b573 keeps every certificate of the open segment and writes no file. Its directory equals one of 43f87ef that has

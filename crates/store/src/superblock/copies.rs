@@ -57,14 +57,15 @@ impl Copies {
         indices.sort_by_key(|&index| self.sequence_numbers[index]);
         let mut first_error = None;
         for index in indices {
-            // After a failed overwrite, a second one could tear the last valid copy.
-            let is_last_valid =
-                self.sequence_numbers[index].is_some() && self.sequence_numbers.iter().flatten().count() == 1;
-            if is_last_valid && first_error.is_some() && has_other_file(directory, index) {
-                break;
+            // A torn overwrite must not destroy the only valid copy.
+            let id = get_copy_id(index);
+            let may_overwrite = (0..COPY_COUNT)
+                .any(|other| other != index && self.sequence_numbers[other].is_some())
+                || directory.has_intact_record(&id).is_ok_and(|is_intact| !is_intact);
+            let result = write_copy(directory, &id, &record, may_overwrite);
+            if result.is_ok() || may_overwrite {
+                self.sequence_numbers[index] = result.is_ok().then_some(sequence_number);
             }
-            let result = write_copy(directory, &get_copy_id(index), &record);
-            self.sequence_numbers[index] = result.is_ok().then_some(sequence_number);
             first_error = first_error.or(result.err());
         }
         first_error.filter(|_| !self.sequence_numbers.contains(&Some(sequence_number))).map_or(Ok(()), Err)
@@ -83,17 +84,13 @@ fn get_copy_id(index: usize) -> FileId {
     FileId::from(FileKind::Superblock).with_generation(index as u32)
 }
 
-fn has_other_file(directory: &Directory, index: usize) -> bool {
-    (0..COPY_COUNT).any(|other| other != index && directory.get_file_length(&get_copy_id(other)).is_some())
-}
-
 fn encode_copy(directory: &Directory, sequence_number: u64, superblock: &Superblock) -> Vec<u8> {
     let payload = format::encode_value(&(sequence_number, superblock.to_bounded()));
     format::encode_record(&directory.get_preamble(&get_copy_id(0)), &payload)
 }
 
 /// Replaces a copy that lacks spare bytes or cannot be overwritten. Only a replacement needs free space.
-fn write_copy(directory: &Directory, id: &FileId, record: &[u8]) -> Result<()> {
+fn write_copy(directory: &Directory, id: &FileId, record: &[u8], may_overwrite: bool) -> Result<()> {
     let byte_count = (2 * record.len()).next_power_of_two().clamp(MIN_COPY_BYTES, MAX_COPY_BYTES);
     let replace_file = || {
         directory.stage_file(id, &[record, &vec![0; byte_count - record.len()]])?.commit()?;
@@ -105,7 +102,9 @@ fn write_copy(directory: &Directory, id: &FileId, record: &[u8]) -> Result<()> {
         file.write_bytes(0, record).and_then(|()| file.sync_data())?;
         if directory.is_subdirectory_synced(id.kind) { Ok(()) } else { directory.sync_subdirectory(id.kind) }
     };
-    if directory.get_file_length(id) >= Some(byte_count as u64) {
+    if !may_overwrite {
+        replace_file()
+    } else if directory.get_file_length(id) >= Some(byte_count as u64) {
         overwrite_file().or_else(|_| replace_file())
     } else {
         replace_file().or_else(|error| overwrite_file().map_err(|_| error))

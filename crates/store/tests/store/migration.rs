@@ -29,7 +29,7 @@ fn load_fixture(release: &str) -> MemoryFileSystem {
         let name = path.strip_prefix(&root).unwrap().to_str().unwrap();
         contents.into_iter().for_each(|data| file_system.add_file(name, data));
     }
-    file_system
+    file_system.copy_after_power_loss(1.0, 0)
 }
 
 fn assert_whole(chain: &Chain, store: &Store, release: &str) {
