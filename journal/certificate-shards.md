@@ -46,3 +46,17 @@ None of these was built. The numbers are arithmetic for 27,000 intervals of 1.7 
   now starts when the fetch fails.
 - Its audits followed the number of audited epochs, which a repeated audit does not change. Every Rust test passed on the audit at the start, and only
   `restored_certificates_not_fetched` failed.
+
+## Results
+
+One run of each script, on 4 cores with the dev profile. The earlier figures are from the files of the bugs.
+
+| Script | Before | Now |
+| --- | --- | --- |
+| `joiners_prolong_shard_search` | 21 s, or 503 | 11 s |
+| `dripping_shards_fill_response_cap`, with holders of 0.2.0 | 23, 40 and 81 s | 6 s each |
+| `late_certificates_after_repair` | 1.64% | 1.44%, with no repair droplet |
+| `survey_memory_beside_rebuild` | 57 of 64 MiB | 55 MiB |
+
+With 230 holders of this build, the set-up of the second script timed out twice on saturated cores, where release builds of 0.2.0 started. The
+cause was not found. Besides the profile, one suspect is that each response polls eight fetches over all peers, where it polled one survey.
