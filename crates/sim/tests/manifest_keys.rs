@@ -49,7 +49,7 @@ fn a_forged_plain_droplet_is_never_stored() {
 }
 
 #[test]
-fn a_holder_of_a_forged_id_refutes_the_manifest_and_later_joins_wait() {
+fn a_holder_of_a_forged_id_refutes_the_manifest_for_every_node() {
     let report = run_scenario(FALSE_MANIFEST, |scenario| {
         (scenario.ledger.slice_count, scenario.ledger.false_manifest_epochs) = (Some(65), vec![5]);
         scenario.ledger.false_manifest_slots = vec![11];
@@ -63,7 +63,11 @@ fn a_holder_of_a_forged_id_refutes_the_manifest_and_later_joins_wait() {
 
 #[test]
 fn a_long_join_finds_forged_dense_droplets_by_a_test_of_a_whole_epoch() {
-    let text = FALSE_MANIFEST.replace("280 MB", "1 GB").replace("32 MiB", "1 MB");
+    // A forger that also corrupts at random would be dropped long before such a test.
+    let text = FALSE_MANIFEST
+        .replace("rate = 0.002", "rate = 0.0")
+        .replace("280 MB", "1 GB")
+        .replace("32 MiB", "1 MB");
     let report = run_scenario(&text, |scenario| {
         (scenario.ledger.false_manifest_epochs, scenario.ledger.false_manifest_slots) =
             ((0..1000).collect(), vec![11]);
@@ -71,7 +75,7 @@ fn a_long_join_finds_forged_dense_droplets_by_a_test_of_a_whole_epoch() {
         scenario.duration_s = Some(30.0);
     });
     assert_eq!(report.profiles["honest"].key_alarm_count, 36, "{report}");
-    assert!(report.profiles["newcomer"].milestones_s[Milestone::Ready].is_none(), "{report}");
+    assert_eq!(report.profiles["newcomer"].key_alarm_count, 21, "{report}");
 }
 
 #[test]
@@ -98,4 +102,17 @@ fn live_epochs_get_manifests_from_keys_on_three_nodes() {
     });
     // Three epochs of 17 MB are sealed when the joiners start. The tail is less than one.
     assert!(report.profiles["newcomer"].counters[Counter::DownloadedBytes] < 17e6, "{report}");
+}
+
+#[test]
+fn a_newcomer_checks_the_report_and_waits_for_a_new_key() {
+    let event = "[[event]]\nat_s = 15\naction = 'kill'\ngroup = 'forger'\ncount = 30\n";
+    let text = FALSE_MANIFEST.replace("[0, 5]", "[15, 16]").replace("280 MB", "2 GB") + event;
+    let report = run_scenario(&text, |scenario| {
+        (scenario.ledger.slice_count, scenario.groups[2].count) = (Some(65), 4);
+        scenario.groups.retain(|group| group.name != "rebuilder");
+    });
+    let newcomers = &report.profiles["newcomer"];
+    assert!(newcomers.key_alarm_count == 4 && newcomers.milestones_s[Milestone::Ready].is_none(), "{report}");
+    assert!(newcomers.counters[Counter::DownloadedBytes] < 1e9, "{report}");
 }

@@ -133,7 +133,7 @@ impl ManifestChecker {
             self.spent_count += epoch_cost;
             let copy = CopyId { epoch, slice: context.slice };
             self.epoch_check = Some(EpochCheck { copy, reporter: None, started_at: context.get_time() });
-        } else if self.droplet_test.is_none() && context.rng.random_range(0..self.planned_count.isqrt()) == 0
+        } else if self.droplet_test.is_none() && context.rng.random_range(0..=self.planned_count.isqrt()) == 0
         {
             let allowed_count = budget_count.min(MAX_TEST_DROPLET_COUNT);
             self.droplet_test = draw_droplet_test(context, epoch, allowed_count);
@@ -214,7 +214,9 @@ impl ManifestChecker {
     ) {
         let now = context.get_time();
         if let Some(test) = &self.droplet_test
-            && (now >= test.started_at + STALL_TIMEOUT || !has_key_manifest(context, test.epoch))
+            && (now >= test.started_at + STALL_TIMEOUT
+                || test.droplet.slice != context.slice
+                || !has_key_manifest(context, test.epoch))
         {
             self.end_droplet_test(reads);
         }
