@@ -132,8 +132,11 @@ def check_five_bundles() -> Iterator[str]:
     """Gives a network of ddf3207 five bundles of one interval, upgrades it, and reads all certificates."""
     chain = ValidatorChain(
         validator_count=100, signature_count=100, block_interval_ms=600_000, body_bytes=16_384, epoch_bytes=8 << 20
-    ).generate_history(520)
+    )
     certified_heights = range(1, 2 + BATCH_COUNT * BATCH_CERTIFICATE_COUNT)
+    first_timestamp_ms = get_unix_time_ms() - 519 * chain.block_interval_ms
+    for height in range(520):
+        chain.append_block(first_timestamp_ms, is_certified=height in (*certified_heights, 0, 256, 512, 519))
     first_batch, *late_batches = (
         certified_heights[index : index + BATCH_CERTIFICATE_COUNT]
         for index in range(0, len(certified_heights), BATCH_CERTIFICATE_COUNT)
