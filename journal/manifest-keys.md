@@ -53,13 +53,15 @@ Download over the slice, 20 joiners among 400 holders and 200 that corrupt half 
 | 10 GB, one seed | 0.992; 1.004 | 1.008; 1.030 |
 
 The median time to ready moved by 0.1 s. The joiner at 1.238 spent 3 droplets on tests, and the fetch engine repeated 28 requests of its copy.
+With the provisional copy, and tests in one epoch of √*n* + 1, eight seeds gave medians of 1.022 to 1.031 and worst values of 1.031 to 1.146.
+The seed of 1.238 gave 1.044.
 
 ## Blame
 
 An honest node can hold a false droplet that it copied under stolen keys, and a rebuilder would ban it. Asking for its manifest proves
 nothing, because keys can sign two. So a node declares up to which epoch its slices may be such copies, and is then dropped instead.
 Liars can declare that too. A drop keeps them from being a source for 10 minutes, and counts against their address as a ban does. They
-are still banned for slot 0, which every copier verifies.
+are still banned for slot 0, which every copier verifies. With bans instead, `scenarios/false-manifest.toml` had 124 of honest nodes in one group.
 
 A report names a slice beside the epoch. The receiver then encodes 12 droplets instead of 12,288, which a small box cannot hold. A true
 report costs every node one epoch, at about the same time. A budget for each subnet alone bounds nothing among 13,000 lying subnets, so
