@@ -35,6 +35,8 @@ The genesis file declares which heights have a certificate. A block waits for th
 - Four scripts that post stripped records to the node under test failed without a schedule, because that node then knows the
   blocks first-hand. They restart it with the schedule.
 - A table with one range lost its `offset` when it was written in the short form, which 75 tests on processes showed.
+- `certificate-schedule` continued a dense chain with one recent gap as `interval = 2`, and said nothing. A stricter inference would
+  fall back to 256 and keep even fewer, so the command now counts the recent certificates that its last range omits.
 
 ## The simulator
 

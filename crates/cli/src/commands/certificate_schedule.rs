@@ -31,7 +31,8 @@ pub(crate) struct ScheduleOptions {
 
 pub(crate) fn print_schedule(options: ScheduleOptions) -> Result<()> {
     let settings = options.store.load_options()?;
-    let builder = match options.inputs.is_empty() {
+    let is_directory = options.inputs.is_empty();
+    let builder = match is_directory {
         true => scan_directory(&settings)?,
         false => scan_stream_certificates(
             &*settings.load_genesis()?.ledger,
@@ -50,6 +51,19 @@ pub(crate) fn print_schedule(options: ScheduleOptions) -> Result<()> {
             );
             create_range(CHECKPOINT_INTERVAL)
         });
+    let interval = future_range.interval.expect("the last range has an interval");
+    if let omitted_count @ 1.. = builder.count_omitted_certificates(&future_range) {
+        tracing::warn!(
+            "{omitted_count} of the newest certificates are outside interval {interval} of the last range, so nodes \
+             will not keep such certificates from height {next_height} on; check --future-interval"
+        );
+    }
+    if is_directory && let Some(height) = builder.find_last_exception(&future_range) {
+        tracing::warn!(
+            "up to height {height}, the directory lacks certificates of interval {interval}, and the table omits \
+             them; if the node's history_verification is incomplete, use block streams or another node"
+        );
+    }
     let table = BTreeMap::from([("certificates", builder.build_schedule(future_range))]);
     // The first line is empty, because the file to which this is appended may lack a final newline.
     let text = format!("\n{}", toml::to_string(&table)?);

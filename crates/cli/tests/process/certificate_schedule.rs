@@ -38,3 +38,24 @@ fn streams_and_their_data_directory_give_the_schedule_of_the_chain() {
     assert_eq!(run_command("certificate-schedule --data-dir data", 0, ""), table.as_bytes());
     run_command("certificate-schedule second", 1, "height 400");
 }
+
+#[test]
+fn table_that_omits_certificates_comes_with_a_warning() {
+    let workspace = Workspace::new(0);
+    let mut builder = ChainBuilder::new(&ChainParameters::default()).unwrap();
+    let mut stream = Vec::new();
+    for height in 0..100 {
+        let record = builder.append_block(height * 5000, vec![1; 10].into(), height != 90);
+        write_record(&*builder.get_genesis().ledger, &record, &mut stream);
+    }
+    workspace.write_file("gap.toml", builder.get_genesis_text());
+    workspace.write_file("stream", stream);
+    for (arguments, warning) in [
+        ("certificate-schedule stream", "15 of the newest certificates are outside interval 2"),
+        ("certificate-schedule stream --future-interval 7", "certificates are outside interval 7"),
+        ("import --data-dir data stream", ""),
+        ("certificate-schedule --data-dir data --future-interval 1", "up to height 90, the directory lacks"),
+    ] {
+        run_expecting(&mut workspace.create_command(&format!("{arguments} --genesis gap.toml")), 0, warning);
+    }
+}

@@ -59,11 +59,8 @@ impl ScheduleBuilder {
 
     /// Returns the rule that the newest certificates follow, as a range that starts after the last block.
     pub fn infer_future_range(&self) -> Option<ScheduleRange> {
-        let end_height = self.get_next_height();
-        let certificate_count = self.iter_optional_heights(0..end_height).count();
-        let sample_count = (certificate_count / 4).clamp(MIN_SAMPLE_COUNT, MAX_SAMPLE_COUNT);
-        let samples: Vec<_> = self.iter_optional_heights(0..end_height).rev().take(sample_count).collect();
-        let start_height = if certificate_count > sample_count { samples[sample_count - 1] } else { 0 };
+        let Range { start: start_height, end: end_height } = self.find_recent_heights();
+        let samples: Vec<_> = self.iter_optional_heights(start_height..end_height).rev().collect();
         let candidates = samples.windows(2).take(MIN_SAMPLE_COUNT);
         candidates
             .map(|pair| create_periodic_range(end_height, pair[0] - pair[1], pair[0]))
@@ -72,6 +69,27 @@ impl ScheduleBuilder {
             })
             .filter(|range| self.iter_exceptions(range, start_height..end_height).next().is_none())
             .min_by_key(|range| range.interval)
+    }
+
+    /// Counts the recent certificates that the rule of `range` omits. That of the last block says nothing about a rule.
+    pub fn count_omitted_certificates(&self, range: &ScheduleRange) -> usize {
+        (self.iter_optional_heights(self.find_recent_heights()))
+            .filter(|&height| !range.is_on_interval(height) && height + 1 < self.get_next_height())
+            .count()
+    }
+
+    /// Returns the last block that has no certificate, although the rule of `range` requires one.
+    pub fn find_last_exception(&self, range: &ScheduleRange) -> Option<u64> {
+        self.iter_exceptions(range, 0..self.get_next_height()).last()
+    }
+
+    /// Returns the blocks from which the future is inferred.
+    fn find_recent_heights(&self) -> Range<u64> {
+        let end_height = self.get_next_height();
+        let certificate_count = self.iter_optional_heights(0..end_height).count();
+        let sample_count = (certificate_count / 4).clamp(MIN_SAMPLE_COUNT, MAX_SAMPLE_COUNT);
+        let start_height = self.iter_optional_heights(0..end_height).nth_back(sample_count - 1);
+        start_height.filter(|_| certificate_count > sample_count).unwrap_or(0)..end_height
     }
 
     /// Returns the schedule of exactly the added certificates, which `future_range` continues.
