@@ -90,6 +90,8 @@ class ShardDripper(MockPeer):
 @use_tmpfs()
 def check_dripping_shards_read() -> Verdict:
     chain = Chain(block_interval_ms=600_000, body_bytes=2048, epoch_bytes=6 << 20).generate_history(BLOCK_COUNT - 2)
+    # Without a schedule, the node asks the peer for the certificate that this block lacks.
+    chain.has_schedule = False
     chain.append_block(is_certified=False)
     chain.append_block()
     nodes = [Node(chain.genesis_path) for _ in range(NODE_COUNT)]

@@ -14,4 +14,4 @@ would not bound hundreds of open ones.
 **Cost.** Where honest responses are well over 32 KiB, a hundred or more lying subnets that send slightly smaller ones can
 make a survey drop honest ones. A higher `--memory-limit` raises that number.
 
-**Tests.** `survey_drops_the_responses_of_a_subnet_that_exceed_its_memory` and `checks/regressions/survey_memory.py`.
+**Tests.** `large_responses_of_one_host_do_not_prevent_a_prune` and `checks/regressions/survey_memory.py`.
