@@ -1,4 +1,4 @@
-# A slice join on a slow link sometimes copies nothing for minutes (open)
+# A slice join on a slow link sometimes copies nothing for minutes
 
 - **Found by:** a model tester, as one of five joiners in [slow_sole_slice_holder](slow_sole_slice_holder.md). Another model reproduced it.
 - **How it showed:** 12 joiners with `--download-limit 40KB/s` needed two slices that take 79 s at that rate. After 230 s, one had none.
@@ -13,3 +13,6 @@
 - **Not built:** ending the rebuild once a copied droplet arrives, since a liar could then discard it again and again. Giving the copy priority over
   the rebuild is left to try.
 - **Test:** `checks/regressions/slow_link_slice_join_rebuilds.py`, an expected failure in some runs.
+
+**Closed:** manifests that most peers claim are awaited for 60 s, and a copy has stalled only if a control droplet arrives much
+faster; see [provisional-copy.md](../provisional-copy.md).

@@ -1,4 +1,4 @@
-# A slow sole holder of a slice prolongs a join (open)
+# A slow sole holder of a slice prolongs a join
 
 - **Found by:** a model that read the slice join.
 - **How it showed:** one host was the only holder of the joiner's slice, and sent one true droplet every 5 s. After two minutes the
@@ -15,3 +15,5 @@
   a restarted joiner lacks.
 - **Tests:** `joiner_rebuilds_if_the_only_holder_of_its_slice_sends_a_droplet_every_5_s` and `checks/regressions/slow_sole_slice_holder.py`,
   both expected failures.
+
+**Closed:** a control droplet now tells a slow holder from a slow link; see [provisional-copy.md](../provisional-copy.md).

@@ -4,8 +4,8 @@ use cistern_code::statement::{PageId, Refutation, SignedIndices, Topic, Version}
 use cistern_code::{BufferPool, Commitment, DropletId};
 use cistern_ledger::{BlockId, Certificate, HeaderBatch, ValidatorSignature};
 use cistern_protocol::peers::{
-    ForkEvidence, Hello, Introduction, IntroductionRequest, MAX_PEERING_MESSAGE_BYTES, PeerRecord,
-    PeeringMessage, Query, RecordFilter,
+    ForkEvidence, Hello, HolderRequest, Introduction, IntroductionRequest, MAX_PEERING_MESSAGE_BYTES,
+    PeerRecord, PeeringMessage, Query, RecordFilter,
 };
 use cistern_protocol::wire::{self, FrameDecoder, MAX_CONTROL_BYTES, WireError};
 use cistern_protocol::{
@@ -78,6 +78,7 @@ fn create_vectors() -> Vec<(Control, &'static str)> {
         (Control::Peering(PeeringMessage::Goodbye("x".into())), "00 01 0178"),
         (Control::Announce(Box::new(announcement)), "01 01 00 05 02 0002 0409 00 00 00 00 00 00"),
         (create_announcement(JoinState::Joining), "01 00 00 00 00 00 00 00 00 00 00 01"),
+        (create_announcement(JoinState::Provisional), "01 00 00 00 00 00 00 00 00 00 00 03"),
         (create_announcement(JoinState::Joined), "01 00 00 00 00 00 00 00 00 00 00 02"),
         (create_request(Request::Headers { heights: 0..256 }), "02 07 00 00 8002"),
         (create_request(Request::Bodies { heights: 1..2 }), "02 07 01 01 02"),
@@ -135,6 +136,11 @@ fn create_peering_vectors() -> Vec<(Control, String)> {
         (PeeringMessage::Pong, "00 06".to_owned()),
         (PeeringMessage::DialBack(7410), "00 07 f239".to_owned()),
         (PeeringMessage::DialBackResult(true), "00 08 01".to_owned()),
+        (
+            PeeringMessage::RequestHolder(HolderRequest { slice: 300, port: 7410, is_dialable: false }),
+            "00 0c ac02 f239 00".to_owned(),
+        ),
+        (PeeringMessage::HolderIntroduction(None), "00 0d 00".to_owned()),
         (
             PeeringMessage::RequestIntroduction(IntroductionRequest {
                 port: 7410,

@@ -90,3 +90,35 @@ fn live_epochs_get_manifests_through_gossip() {
     let ratio = report.summary.groups["newcomer"].download_ratio.unwrap();
     assert!((1.0..1.25).contains(&ratio.p50), "{report}");
 }
+
+#[test]
+fn liars_that_serve_one_epoch_cause_another_draw_and_no_rebuild() {
+    let text = include_str!("../../../scenarios/slice-join-one-epoch.toml");
+    for signers in ["manifests = true", "manifest_key_count = 3"] {
+        let report = run_scenario(&text.replace("manifests = true", signers), &[]);
+        // The audit before a discard costs about one slice here, and a rebuild 85.
+        let ratio = report.summary.groups["newcomer"].download_ratio.unwrap();
+        assert!(ratio.p50 < 1.25 && (1.5..4.0).contains(&ratio.max), "{signers}: {report}");
+    }
+}
+
+#[test]
+fn time_left_is_within_a_quarter_after_the_first_fifth_of_a_join() {
+    for (join, downlink_mbit, signers) in [
+        ("slice", 1, "manifests = true"),
+        ("slice", 1, "manifest_key_count = 3"),
+        ("rebuild", 70, "manifests = false"),
+    ] {
+        let network = (NETWORK.replace("timeout_s = 60", "timeout_s = 200").replace("280 MB", "540 MB"))
+            .replace("count = 9", "count = 2")
+            .replace("manifests = true", signers)
+            .replace(r#""slice""#, &format!("{join:?}"))
+            .replace("downlink_mbit = 50", &format!("downlink_mbit = {downlink_mbit}"));
+        let report =
+            run_scenario(&format!(r#"{network}behaviors = [{{ kind = "corrupt", rate = 0.5 }}]"#), &[]);
+        assert!(
+            report.profiles["newcomer"].joins.time_left_error.unwrap().max <= 0.25,
+            "{join}, {signers}: {report}"
+        );
+    }
+}

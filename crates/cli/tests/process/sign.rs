@@ -93,3 +93,33 @@ fn bad_input_is_never_signed() {
     assert_eq!(node.send_request("POST", "/v1/manifests", &headers, "{}").status(), 422);
     assert_eq!(node.get_json("/v1/manifests").1["draft_epochs"], json!([]));
 }
+
+#[test]
+fn dry_run_prints_the_plan_and_stores_no_slice() {
+    let workspace = create_workspace(520);
+    let seed = RunningNode::start(workspace.create_node_command("node --data-dir seed --slice-id 7"));
+    assert_eq!(seed.post_blocks(workspace.chain.encode_records(0..520)).0, 200);
+    let print_plan = |arguments: &str| {
+        let arguments = format!(
+            "node --dry-run --data-dir joiner --slice-id 7 --peer {} {arguments}",
+            seed.listen_address
+        );
+        String::from_utf8(run_expecting(&mut workspace.create_node_command(&arguments), 0, "")).unwrap()
+    };
+    let plan = print_plan("");
+    assert!(plan.starts_with("rebuild history, because no peer supplies the manifests"), "{plan}");
+    assert!(
+        plan.contains("download 34.") && plan.contains(" left at ") && plan.lines().count() == 1,
+        "{plan}"
+    );
+    assert!(print_plan("--join slice").starts_with("wait, because no peer supplies the manifests"));
+
+    run_signer(&workspace, &seed, "--key 0.key --key 1.key --key 2.key", 0, "it has a quorum");
+    let plan = print_plan("");
+    assert!(plan.starts_with("copy one slice") && plan.contains(" kB, keep 39"), "{plan}");
+    assert!(print_plan("--join rebuild").starts_with("rebuild history"));
+    assert!(print_plan("--full-rebuild").starts_with("rebuild history"));
+    drop(seed);
+    let joiner = RunningNode::start(workspace.create_node_command("node --data-dir joiner"));
+    assert_eq!(joiner.get_status()["slice_epoch_count"], 0);
+}

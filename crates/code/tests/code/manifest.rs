@@ -54,7 +54,7 @@ impl SignedEpoch {
         VerifiedManifest::verify(&self.epoch.genesis, summary, &ValidatorState::default(), manifest)
     }
 
-    /// Follows `docs/slice-join.md`, independently of the encoder.
+    /// Follows `docs/manifests.md`, independently of the encoder.
     fn hash_droplets(&self, slice: u32) -> Vec<u8> {
         let hash_droplet = |droplet| *blake3::hash(&self.epoch.compute_droplet(droplet)).as_bytes();
         DropletId::list_slice(slice).flat_map(hash_droplet).collect()

@@ -105,6 +105,11 @@ pub(super) struct IntroductionState {
     unanswered_count: u8,
     /// Whether this node's `RequestHolder` is unanswered.
     pub awaits_holder: bool,
+    /// Whether the peer may introduce one joiner of this node's slice. Each request grants that beside its own answer, or
+    /// the seekers of a crowd would use up the requests of all holders.
+    accepts_joiner: bool,
+    /// The peer's own such grant.
+    joiner_offer: Option<Introduction>,
     pub backoff: RequestBackoff,
     /// The peer's request that waits for a partner, as the introduction that the partner gets.
     waiting: Option<Introduction>,
@@ -117,6 +122,8 @@ impl IntroductionState {
             is_supported: false,
             unanswered_count: 0,
             awaits_holder: false,
+            accepts_joiner: false,
+            joiner_offer: None,
             backoff: RequestBackoff::default(),
             waiting: None,
             pairing_budget: TokenBucket::new(now, PAIRING_BURST_COUNT * TOKENS_PER_OPERATION),
@@ -160,9 +167,11 @@ impl Peering {
         let request = IntroductionRequest { port, is_dialable, is_seeking: missing_count > 0 };
         let mut candidates = Vec::from_iter(self.connections.iter_mut().filter(|(id, connection)| {
             let state = &connection.introductions;
+            let is_grant_due =
+                !state.accepts_joiner && connection.capabilities & SLICE_INTRODUCTIONS_CAPABILITY != 0;
             connection.info.is_outbound
                 && state.is_supported
-                && (request.is_seeking || state.unanswered_count == 0)
+                && (request.is_seeking || state.unanswered_count == 0 || is_grant_due)
                 && now >= state.get_next_request_time()
                 && introducers.iter().filter(|introducer| *introducer == id).count()
                     < MAX_PEERS_PER_INTRODUCER
@@ -170,6 +179,7 @@ impl Peering {
         candidates.shuffle(&mut self.random);
         for (id, Connection { introductions: state, .. }) in candidates.into_iter().take(request_count) {
             state.unanswered_count = (state.unanswered_count + 1).min(2);
+            state.accepts_joiner = true;
             state.backoff.failure_count += 1;
             state.backoff.requested_at = now;
             send_message(actions, id, PeeringMessage::RequestIntroduction(request));
@@ -210,6 +220,8 @@ impl Peering {
             request.is_seeking.then(|| self.pair_client(now, (id, requester), None, actions)).flatten();
         let connection = self.connections.get_mut(id).expect("the connection is open");
         connection.introductions.waiting = partner.is_none().then_some(requester);
+        connection.introductions.joiner_offer =
+            (connection.capabilities & SLICE_INTRODUCTIONS_CAPABILITY != 0).then_some(requester);
         if let Some(partner) = partner {
             send_message(actions, id, PeeringMessage::Introduction(Box::new(partner)));
         }
@@ -255,15 +267,23 @@ impl Peering {
         let ip = requester.address.ip();
         let waiting = (self.connections.iter())
             .filter(|(_, peer)| slice.is_none_or(|slice| peer.info.slice == slice))
-            .filter_map(|(id, peer)| Some((id, peer.introductions.waiting?)));
+            .filter_map(|(id, peer)| {
+                Some((id, slice.and(peer.introductions.joiner_offer).or(peer.introductions.waiting)?))
+            });
         let partners = waiting.filter(|(_, partner)| {
             partner.address.ip() != ip
                 && Scope::from_ip(partner.address.ip()) == Scope::from_ip(ip)
                 && !(partner.is_dialable && requester.is_dialable)
         });
         let (partner_id, partner) = partners.choose(&mut self.random)?;
-        self.connections.get_mut(partner_id)?.introductions.waiting = None;
-        send_message(actions, partner_id, PeeringMessage::Introduction(Box::new(requester)));
+        let state = &mut self.connections.get_mut(partner_id)?.introductions;
+        let message = if state.joiner_offer.take_if(|_| slice.is_some()).is_some() {
+            PeeringMessage::HolderIntroduction(Some(Box::new(requester)))
+        } else {
+            state.waiting = None;
+            PeeringMessage::Introduction(Box::new(requester))
+        };
+        send_message(actions, partner_id, message);
         Some(partner)
     }
 
@@ -291,12 +311,14 @@ impl Peering {
         holder: Option<Introduction>,
         actions: &mut Actions,
     ) {
-        if let Some(connection) = self.connections.get_mut(id)
-            && std::mem::take(&mut connection.introductions.awaits_holder)
-            && let Some(holder) = holder
-        {
-            self.start_attempt(now, id, holder, actions);
-        }
+        let Some(Connection { introductions: state, .. }) = self.connections.get_mut(id) else { return };
+        let is_response = std::mem::take(&mut state.awaits_holder);
+        let Some(holder) = holder.filter(|_| is_response || std::mem::take(&mut state.accepts_joiner)) else {
+            return;
+        };
+        // A used grant counts like a request, so that it does not raise the attempts that one introducer can cause.
+        state.backoff.failure_count += u32::from(!is_response);
+        self.start_attempt(now, id, holder, actions);
     }
 
     fn start_attempt(

@@ -74,7 +74,8 @@ pub enum PeeringMessage {
     ForkEvidence(Box<ForkEvidence>),
     /// Asks for one [`Self::HolderIntroduction`] at once. The sender's waiting request stays.
     RequestHolder(HolderRequest),
-    /// Names a claimant of the requested slice, which gets an [`Self::Introduction`] of the receiver at the same time.
+    /// Names a claimant of the requested slice, which is told about the receiver at the same time: by this message, or
+    /// by an [`Self::Introduction`] if it lacks [`SLICE_INTRODUCTIONS_CAPABILITY`].
     HolderIntroduction(Option<Box<Introduction>>),
 }
 

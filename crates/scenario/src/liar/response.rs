@@ -58,6 +58,8 @@ impl Session {
             Lie::Stall(mode) => self.stall_response(mode, response),
             Lie::Tip(mode) => self.falsify_headers(mode, response),
             Lie::Withhold(WithholdMode::AuditOnly) if is_audit(&response.request) => {}
+            Lie::Withhold(WithholdMode::FirstEpochOnly)
+                if !matches!(response.request, Request::Droplet { epoch: 1.., .. }) => {}
             Lie::Withhold(_) => response.result = Err(Refusal::Unavailable),
             Lie::Certificate(_) if matches!(response.request, Request::Certificates { .. }) => {
                 response.result = Err(Refusal::Unavailable)

@@ -143,6 +143,8 @@ pub enum WithholdMode {
     FalseHoldings,
     /// Answers audits and no other request.
     AuditOnly,
+    /// Serves its slice of epoch 0, and refuses the droplets of all others. This mode is never drawn.
+    FirstEpochOnly,
 }
 
 /// How the tip is misrepresented.

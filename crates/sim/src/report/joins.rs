@@ -1,6 +1,7 @@
 //! Compares a group's joins with their own estimates, and with the uplinks of their slices' holders.
 
 use cistern_code::SLICE_DROPLET_COUNT;
+use cistern_scenario::plan::NodePlan;
 use cistern_scenario::report::Percentiles;
 use serde::Serialize;
 
@@ -17,8 +18,8 @@ const JUDGED_FRACTIONS: std::ops::Range<f64> = 0.2..0.9;
 pub struct JoinProfile {
     /// The error of each reported `time_left_s`, relative to the true time until the node was ready.
     pub time_left_error: Option<Percentiles>,
-    /// For a slice joiner, the time in which the honest stored holders that it can reach upload a slice to each of its id's
-    /// joiners, or in which its own link can download one.
+    /// For a slice joiner, the time in which the honest stored holders of its id can upload a slice to each of that id's
+    /// joiners, or in which those that it can reach can upload one over its own link.
     pub holder_limit_s: Option<Percentiles>,
     /// Its time to ready over that limit.
     pub holder_limit_ratio: Option<Percentiles>,
@@ -54,16 +55,18 @@ fn compute_holder_limit_s(world: &World, nodes: &[Node], joiner: &Node) -> Optio
         blocks.get_body_bytes(0..blocks.get_coded_block_count(joiner.observer.lacked_heights.end));
     let slice_bytes = coded_bytes as f64 * f64::from(SLICE_DROPLET_COUNT)
         / f64::from(blocks.get_genesis().coding.symbol_count);
-    let (joiners, mut holders): (Vec<_>, Vec<_>) = (nodes.iter())
+    let (joiners, holders): (Vec<_>, Vec<_>) = (nodes.iter())
         .filter(|node| node.store.slice == joiner.store.slice)
         .map(|node| &world.plans[node.index])
         .filter(|plan| plan.group.is_honest())
         .partition(|plan| plan.group.is_joiner());
     let own_plan = &world.plans[joiner.index];
-    holders.retain(|plan| {
+    let get_uplink_bytes_per_s = |plan: &&NodePlan| get_bytes_per_s(plan.profile.uplink_mbit);
+    let reachable = holders.iter().filter(|plan| {
         own_plan.group.inbound || plan.group.inbound || own_plan.profile.can_punch_hole(plan.profile.address)
     });
-    let uplink_bytes_per_s: f64 = holders.iter().map(|plan| get_bytes_per_s(plan.profile.uplink_mbit)).sum();
-    let download_s = slice_bytes / get_bytes_per_s(own_plan.profile.downlink_mbit);
-    (!holders.is_empty()).then(|| download_s.max(joiners.len() as f64 * slice_bytes / uplink_bytes_per_s))
+    let own_bytes_per_s =
+        get_bytes_per_s(own_plan.profile.downlink_mbit).min(reachable.map(get_uplink_bytes_per_s).sum());
+    let shared_bytes_per_s = holders.iter().map(get_uplink_bytes_per_s).sum::<f64>() / joiners.len() as f64;
+    (own_bytes_per_s > 0.0).then(|| slice_bytes / own_bytes_per_s.min(shared_bytes_per_s))
 }

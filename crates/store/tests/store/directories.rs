@@ -169,3 +169,26 @@ fn opening_needs_no_free_space() {
     file_system.set_faults(Faults { failing_writes: 0..u64::MAX, ..Default::default() });
     workload.assert_promises_kept(&store, &promises);
 }
+
+#[test]
+fn only_a_provisional_slice_id_can_be_replaced_with_its_slices() {
+    let (chain, directory) = (Chain::new(2, 2), tempfile::tempdir().unwrap());
+    let store = Store::open(&directory, &chain.genesis).unwrap();
+    store.append_headers(&chain.verify_headers(0..2)).unwrap();
+    store.choose_slice_id(3, Some(1)).unwrap();
+    store.write_slice(0, &chain.encode_droplets(0, DropletId::list_slice(3))).unwrap();
+    store.choose_slice_id(4, Some(2)).unwrap();
+    drop(store);
+
+    let store = Store::open(&directory, &chain.genesis).unwrap();
+    assert_eq!(
+        (store.get_slice_id(), store.get_slice_draw_count(), store.has_slice_files()),
+        (4, Some(2), false)
+    );
+    let droplets = chain.encode_droplets(0, DropletId::list_slice(4));
+    store.write_slice(0, &droplets).unwrap();
+    store.choose_slice_id(4, None).unwrap();
+    let result = store.choose_slice_id(5, Some(3));
+    assert!(matches!(result, Err(StoreError::SliceIdConflict { requested: 5, stored: 4 })));
+    assert_droplets_match(&store, 0, &droplets);
+}

@@ -247,7 +247,7 @@ fn first_open_ties_the_slices_of_an_earlier_release_to_their_blocks() {
 /// Returns a certified manifest of epoch 1 of `chain`, with the hash of `droplets` for each slice id.
 fn sign_epoch(chain: &Chain, droplets: &[VerifiedDroplet]) -> VerifiedManifest {
     let (genesis, summary) = (&chain.genesis, chain.epochs[1]);
-    // Follows `docs/slice-join.md`.
+    // Follows `docs/manifests.md`.
     let mut hasher = blake3::Hasher::new_keyed(&summary.last_block_id.0);
     let hash = hasher.update(&SLICE_ID.to_le_bytes()).update(&hash_droplets(droplets)).finalize();
     let slice_hashes = hash.as_bytes()[..SLICE_HASH_BYTES].repeat(genesis.coding.slice_count as usize);

@@ -6,10 +6,11 @@ use rangemap::RangeSet;
 
 use super::copy::is_holder;
 use super::stall::StallWatch;
+use crate::fetch::Peer;
 use crate::peers::{HolderSearch, MAX_COPY_PEER_COUNT};
 use crate::state::context::Context;
 
-/// More holders than this are searched for only by a long copy that does not fill its link.
+/// More holders than this are searched for only while the link is not full.
 const TARGET_HOLDER_COUNT: usize = 6;
 /// The time between searches doubles within these bounds.
 const MIN_SEARCH_INTERVAL: Duration = Duration::from_secs(10);
@@ -25,7 +26,9 @@ const LATE_BYTES_PER_REQUEST: u64 = 32 << 10;
 const MAX_REQUEST_COUNT: u64 = 400;
 /// Holders are slow if together they are below the median home uplink, and need several times as long as a search.
 const SLOW_BYTES_PER_S: f64 = 1e6;
-const MIN_SLOW_COPY_TIME_S: f64 = 90.0;
+const MIN_SLOW_COPY_TIME_S: f64 = 60.0;
+/// About the rate below which [`StallWatch`] decides.
+const DRIP_BYTES_PER_S: f64 = 125e3;
 
 #[derive(Debug)]
 pub(super) struct Attempt {
@@ -64,15 +67,14 @@ impl Attempt {
         let request_bytes =
             if is_late && !self.has_failed { LATE_BYTES_PER_REQUEST } else { BYTES_PER_REQUEST };
         let probe_count = (context.count_slice_bytes(needed) / request_bytes).min(MAX_REQUEST_COUNT);
-        let is_link_full = context.requests.is_link_limited() && !is_late;
-        let is_peer_limited = probe_count == MAX_REQUEST_COUNT && !is_link_full;
-        let target_count = if is_peer_limited { MAX_COPY_PEER_COUNT } else { TARGET_HOLDER_COUNT };
-        let holder_count = context
-            .peers
-            .iter()
-            .filter(|(_, peer)| is_holder(peer, context.slice) && !peer.is_suspect())
-            .count();
-        if !is_late && offered == needed && holder_count >= target_count {
+        let target_count =
+            if context.requests.is_link_limited() { TARGET_HOLDER_COUNT } else { MAX_COPY_PEER_COUNT };
+        // Another joiner, or a peer that has only made a claim, must not end the search.
+        let is_complete_holder = |(_, peer): &(_, &Peer)| {
+            let epochs = peer.announcement.get_offered_epochs(context.slice);
+            peer.is_reliable(now) && needed.iter().all(|needed| epochs.gaps(needed).next().is_none())
+        };
+        if !is_late && context.peers.iter().filter(is_complete_holder).count() >= target_count {
             return self.search = None;
         }
         let max_interval = if is_stalled { MAX_STALLED_SEARCH_INTERVAL } else { MAX_SEARCH_INTERVAL };
@@ -83,8 +85,7 @@ impl Attempt {
         {
             let Context { peering, peers, actions, slice, config, .. } = context;
             let search = self.search.get_or_insert_with(|| HolderSearch::new(now, *slice));
-            search.max_request_count =
-                config.peering.idle_outbound_count + if is_link_full { 0 } else { probe_count as usize };
+            search.max_request_count = config.peering.idle_outbound_count + probe_count as usize;
             let is_idle = |connection| peers.get(connection).is_some_and(|peer| peer.is_idle());
             if peering.poll_search(now, search, is_idle, actions) {
                 (self.search, self.search_ended_at) = (None, Some(now));
@@ -99,6 +100,6 @@ pub(super) fn are_holders_slow(context: &Context, needed: &RangeSet<u64>) -> boo
     let holders =
         context.peers.iter().filter(|(_, peer)| is_holder(peer, context.slice) && !peer.is_on_probation());
     let bytes_per_s: f64 = holders.map(|(_, peer)| peer.speed.seconds_per_byte.recip()).sum();
-    bytes_per_s < SLOW_BYTES_PER_S
-        && context.count_slice_bytes(needed) as f64 > SLOW_BYTES_PER_S * MIN_SLOW_COPY_TIME_S
+    let time_left_s = context.count_slice_bytes(needed) as f64 / bytes_per_s.max(DRIP_BYTES_PER_S);
+    bytes_per_s < SLOW_BYTES_PER_S && time_left_s > MIN_SLOW_COPY_TIME_S
 }

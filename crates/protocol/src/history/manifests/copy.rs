@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cistern_code::{DROPLET_HASHES_BYTES, DropletId, SLICE_DROPLET_COUNT, SliceId};
+use rand::RngExt;
 use rangemap::RangeSet;
 
 use super::run_job;
@@ -33,6 +34,8 @@ pub(super) struct Copier {
     storing: BTreeSet<CopyId>,
     /// Whether complete copies stay in memory while others are in progress, so that a redraw deletes nothing.
     pub(super) is_store_deferred: bool,
+    /// Permutes nearby epochs, so that the joiners of one id complete different ones first and can serve each other.
+    order_mask: Option<u64>,
     /// The droplets verified so far.
     pub(super) droplet_count: u64,
 }
@@ -190,6 +193,15 @@ impl Copier {
                 run_job(context, ManifestJob::CloseCopy(id));
             }
         }
-        self.iter_needs().for_each(|(request, byte_count)| request_data(context, request, byte_count));
+        // An archive serves all of its clients in epoch order.
+        let is_permuted = self.copies.len() > MAX_ARCHIVE_COPY_COUNT;
+        let mut needs = Vec::from_iter(self.iter_needs());
+        needs.sort_by_key(|(request, _)| match request {
+            Request::Droplet { epoch, .. } if is_permuted => Some(
+                epoch ^ *self.order_mask.get_or_insert_with(|| context.rng.random_range(0..MAX_COPY_COUNT)),
+            ),
+            _ => None,
+        });
+        needs.into_iter().for_each(|(request, byte_count)| request_data(context, request, byte_count));
     }
 }

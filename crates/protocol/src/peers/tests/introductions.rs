@@ -223,3 +223,60 @@ fn holder_search_asks_no_introduced_peer_for_addresses() {
     let mut connections = network.nodes[1].peering.connections.iter();
     assert!(connections.all(|(_, peer)| peer.queries.requested_count.is_some() != peer.info.is_introduced));
 }
+
+/// Runs a search of the last node for `slice`, and calls `after_poll` before any answer arrives.
+fn run_search(network: &mut Network, slice: u32, mut after_poll: impl FnMut(&mut Network)) {
+    let (index, mut search, mut has_ended) = (network.nodes.len() - 1, None, false);
+    while !has_ended {
+        network.call_node(index, |peering, now, actions| {
+            let search = search.get_or_insert_with(|| HolderSearch::new(now.monotonic, slice));
+            search.max_request_count = 100;
+            has_ended = peering.poll_search(now.monotonic, search, |_| true, actions);
+        });
+        after_poll(network);
+        network.run_for_s(1);
+    }
+}
+
+#[test]
+fn search_connects_to_an_undialable_holder_of_its_slice() {
+    // Each node's slice id is its index.
+    for (holder, is_dialable) in [(45, false), (46, true)] {
+        let mut network = create_network(40, 80);
+        network.run_for_s(70);
+        let joiner = network.add_node(&[0]);
+        network.nodes[joiner].accepts_inbound = is_dialable;
+        network.run_for_s(3);
+        let is_connected =
+            |network: &Network| list_introduced(network, joiner).iter().any(|peer| peer.slice == holder);
+        assert!(!is_connected(&network));
+        // Without announcements, the peer is replaced after a minute like any other.
+        let mut was_connected = false;
+        run_search(&mut network, holder, |network| was_connected |= is_connected(network));
+        assert!(was_connected, "is_dialable: {is_dialable}");
+    }
+}
+
+#[test]
+fn holder_introduction_needs_a_request_and_gives_one_attempt_for_each_subnet() {
+    let forge_holder = |index| {
+        let holder =
+            Introduction { key: PeerKey([7; 32]), address: create_address(index), is_dialable: true };
+        PeeringMessage::HolderIntroduction(Some(Box::new(holder)))
+    };
+    let mut network = create_network(10, 1);
+    network.run_for_s(1);
+    inject_message(&mut network, 10, |_| true, || forge_holder(1000));
+    run_search(&mut network, 77, |network| inject_message(network, 10, |_| true, || forge_holder(1001)));
+    let targets = Vec::from_iter(network.nodes[10].attempts.iter().map(|(_, address)| *address));
+    assert_eq!(targets, [create_address(1001)]);
+
+    // Both kinds together stay within the bound for one introducer.
+    let mut network = create_network(1, 1);
+    for index in 0..600 {
+        network.run_for_s(1);
+        inject_message(&mut network, 1, |_| true, || forge_holder(1000 + index));
+        inject_message(&mut network, 1, |_| true, || forge_introduction(create_address(2000 + index)));
+    }
+    assert!((2..=18).contains(&network.nodes[1].attempts.len()), "{}", network.nodes[1].attempts.len());
+}

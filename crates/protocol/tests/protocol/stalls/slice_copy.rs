@@ -1,6 +1,6 @@
 //! The copy of a joiner's slice, which falls back to a rebuild once it has stalled.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use cistern_protocol::peers::PeeringMessage;
 use cistern_protocol::*;
@@ -27,6 +27,7 @@ fn execute_copy_job(network: &mut Network, inventory: &mut Inventory, job: Manif
             network.send_outcome(Outcome::InventoryChanged(inventory.clone()));
             ManifestOutcome::CopyStored { copy, result: Ok(()) }
         }
+        ManifestJob::SetSlice(_) => ManifestOutcome::SliceSet(Ok(())),
         _ => return,
     };
     network.send_outcome(Outcome::Manifest(outcome));
@@ -34,12 +35,20 @@ fn execute_copy_job(network: &mut Network, inventory: &mut Inventory, job: Manif
 
 /// Returns a joiner that has every manifest, its inventory, and the announcement of a holder of its slice.
 fn create_joiner() -> (Network, Inventory, Announcement) {
+    create_edited_joiner(|_, _| {})
+}
+
+fn create_edited_joiner(
+    edit_state: impl FnOnce(&mut Config, &mut StoredState),
+) -> (Network, Inventory, Announcement) {
     let epochs = RangeSet::from_iter(Some(0..EPOCH_COUNT));
     let inventory = Inventory { manifest_epochs: epochs.clone(), ..Inventory::default() };
-    let stored = StoredState { slice: Some(0), ..create_stored_state(EPOCH_COUNT, inventory.clone()) };
+    let mut stored = StoredState { slice: Some(0), ..create_stored_state(EPOCH_COUNT, inventory) };
     let announcement = Announcement { tip: stored.tip, slice_epochs: epochs, ..Announcement::default() };
     let mut config = create_config();
     config.coding.epoch_bytes = DROPLET_BYTES * u64::from(config.coding.symbol_count);
+    edit_state(&mut config, &mut stored);
+    let inventory = stored.inventory.clone();
     (Network::new(config, stored), inventory, announcement)
 }
 
@@ -102,4 +111,108 @@ fn joiner_rebuilds_if_the_only_holder_of_its_slice_sends_a_droplet_every_5_s() {
     }
     assert!(has_searched && inventory.slice_epochs.is_empty());
     assert!(has_rebuilt, "a slow sole holder prevents the rebuild");
+}
+
+#[test]
+fn joiner_copies_if_its_own_link_takes_5_s_for_each_droplet() {
+    let (mut network, mut inventory, announcement) = create_joiner();
+    for slice in [0, 0, 1, 2] {
+        network.connect_peer(false, Announcement { slice, ..announcement.clone() });
+    }
+    let mut queue = VecDeque::new();
+    for _ in 0..80 {
+        network.run_for(5.0, |network, action| match action {
+            Action::Request {
+                connection,
+                id,
+                request: Request::Droplet { .. } | Request::DropletRange { .. },
+                ..
+            } => queue.push_back((connection, id)),
+            Action::Request { connection, id, .. } => {
+                network.send_data(connection, id, vec![0; DROPLET_BYTES as usize])
+            }
+            Action::Send { connection, message: Message::Control(Control::Cancel { id }) } => {
+                queue.retain(|&request| request != (connection, id));
+                network.send_control(
+                    HONEST_ROUND_TRIP,
+                    connection,
+                    Control::Refuse { id, refusal: Refusal::Cancelled },
+                );
+            }
+            Action::Run(Job::Manifest(job)) => execute_copy_job(network, &mut inventory, job),
+            Action::Run(Job::OpenDecoder { .. }) => panic!("the joiner rebuilds after {:?}", network.elapsed),
+            _ => {}
+        });
+        if let Some((connection, id)) = queue.pop_front() {
+            network.send_data(connection, id, vec![0; DROPLET_BYTES as usize]);
+        }
+    }
+    assert!(!inventory.slice_epochs.is_empty());
+}
+
+/// Runs a joiner that holds epoch 0 of a provisional id without holders. Returns its first change of id.
+fn find_redraw(is_saved: bool) -> Option<SliceChoice> {
+    let (mut network, _, announcement) = create_edited_joiner(|_, stored| {
+        stored.slice_draw_count = Some(1);
+        stored.inventory.slice_epochs.insert(0..1);
+        stored.inventory.saved_epochs.extend(is_saved.then_some(0..1));
+    });
+    network.connect_peer(false, Announcement { slice: 1, ..announcement });
+    let mut choice = None;
+    network.run_for(200.0, |network, action| match action {
+        Action::Request { connection, id, .. } => network.send_data(connection, id, vec![0; 1]),
+        Action::Run(Job::Manifest(ManifestJob::SetSlice(next_choice))) => choice = Some(next_choice),
+        Action::Run(Job::OpenDecoder { .. }) => panic!("the joiner rebuilds after {:?}", network.elapsed),
+        // This peer has no capability, and would count the slice.
+        Action::Send { message: Message::Control(Control::Announce(announcement)), .. } => {
+            assert!(announcement.slice_epochs.is_empty() && announcement.join_state == JoinState::Joining)
+        }
+        _ => {}
+    });
+    choice
+}
+
+#[test]
+fn provisional_slices_are_discarded_only_if_their_epochs_are_saved() {
+    assert_eq!(find_redraw(false), None);
+    assert!(matches!(find_redraw(true), Some(SliceChoice { slice: 1.., draw_count: Some(2) })));
+}
+
+#[test]
+fn joiner_that_requires_a_copy_waits_for_a_holder_and_says_why() {
+    let (mut network, mut inventory, announcement) =
+        create_edited_joiner(|config, _| config.join.requires_copy = true);
+    let mut handle_action = |network: &mut Network, action| match action {
+        Action::Request { connection, id, .. } => {
+            network.send_data(connection, id, vec![0; DROPLET_BYTES as usize])
+        }
+        Action::Run(Job::Manifest(job)) => execute_copy_job(network, &mut inventory, job),
+        Action::Run(Job::OpenDecoder { .. }) => panic!("the joiner rebuilds after {:?}", network.elapsed),
+        _ => {}
+    };
+    network.connect_peer(false, Announcement { slice: 1, ..announcement.clone() });
+    network.run_for(100.0, &mut handle_action);
+    let plan = network.node.get_status(get_clocks(network.elapsed)).join_plan.unwrap();
+    assert_eq!((plan.method, plan.reason.as_str()), (JoinMethod::Wait, "no holder serves this slice id"));
+
+    network.connect_peer(false, announcement.clone());
+    network.run_for(100.0, &mut handle_action);
+    assert_eq!(inventory.slice_epochs, announcement.slice_epochs);
+}
+
+#[test]
+fn only_an_empty_node_refuses_a_slice_that_cannot_fit() {
+    for (free_disk_bytes, has_slice, is_halt_expected) in
+        [(100, false, true), (100, true, false), (1 << 40, false, false)]
+    {
+        let (mut network, ..) = create_edited_joiner(|config, stored| {
+            config.join.free_disk_bytes = Some(free_disk_bytes);
+            stored.inventory.slice_epochs.extend(has_slice.then_some(0..1));
+        });
+        let mut has_halted = false;
+        network.run_for(5.0, |_, action| {
+            has_halted |= matches!(action, Action::Halt(cause) if cause.contains("100 B free"))
+        });
+        assert_eq!(has_halted, is_halt_expected);
+    }
 }

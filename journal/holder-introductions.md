@@ -1,0 +1,40 @@
+# Copying a slice from holders behind routers
+
+**Problem.** Address books list only dialable holders, a quarter of an id's holders or fewer. Their undialable records also made a large
+network look short of ids, so that joiners chose an id without a known holder.
+
+**Design.** An undialable holder has ten outbound peers, so about one dialable peer in 35 knows one of a given id, at any network size.
+The joiner asks up to 400 random peers. A rendezvous peer for each id would need fewer dials, but liars could occupy it; it was not built.
+
+All runs are simulated, with `--tick-ms 5 --max-address-count 512`, on one seed each.
+
+## `scenarios/simulated/slice-join-routers.toml`
+
+| Version | Median | Worst | Worst download over the slice |
+| --- | --- | --- | --- |
+| Target | 60 s | 180 s | 1.15 |
+| 0.2.0 | 206 s | 390 s | 10.6 |
+| Introductions, a provisional id and a corrected count of ids; on a fifth of the nodes and ids | 53 s | 296 s | 1.04 |
+| **Also the changes of the next table, and a wider probe window** | 49.8 s | 181.1 s | 1.23 |
+
+Both worst cases miss. Half of all simultaneous opens fail, so one undialable joiner in eight reaches only its id's dialable holder. The
+reachable uplinks of the final ids allow no less than 169 s for the worst joiner, and the median joiner takes 1.15 times its limit.
+
+An undialable joiner with slow holders therefore draws again while it has stored nothing. That trades bytes for time: it discards what
+it fetched during the search, at most 16 slices for each draw. That is the likely cause of the 1.23, and 0.06% of a slice of 164 GB.
+Not tried: pausing the copy during that search, and relaying payloads through the introducer.
+
+## `scenarios/simulated/slice-join-crowd.toml`
+
+The holders of the worst id need 73 to 81 s to upload a slice to each of its joiners. Times are those of the 320 undialable joiners.
+
+| Version | Median | Worst |
+| --- | --- | --- |
+| A holder's ordinary waiting request serves for a joiner | 35.7 s | 6 unready at 90 s |
+| Each request grants a separate introduction of a joiner, and only complete, proven holders end a search | 25.0 s | 6 unready at 130 s |
+| **Joiners permute nearby epochs, and leave slow holders if over a minute remains** (before: over 90 MB) | 22.6 s | 69 s |
+
+In the first row, undialable uplinks were 15% used for 24 s; the separate grant raised their peak to 68%. A traced straggler of the second
+row reached one honest holder and a dripper. With the permutation, undialable joiners uploaded 4.7 MB each instead of 2.6 MB. The changes
+within a row were not measured apart. The crowd ends within its limit, but a single joiner took up to 2.8 times that of its own id (90th
+percentile 1.3), and downloaded up to 1.33 slices.

@@ -1,0 +1,60 @@
+# When a joiner gives up its slice id
+
+**Problem.** The id was final with the first stored epoch, and 10 s without a droplet started a rebuild of 85 times the bytes. So a
+liar that served one epoch caused a download of all history, a [holder that dripped](bugs/slow_sole_slice_holder.md) held a joiner for
+weeks, and a [slow link](bugs/slow_link_slice_join_rebuilds.md) looked like failed holders.
+
+## Telling holders from the link
+
+| Rule | Result |
+| --- | --- |
+| A timeout since the last droplet | The three failures above. |
+| A rebuild races the copy | Tried earlier, and undone: on a slow link the rebuild always wins. |
+| Under five droplets in the last 10 s | Not built. A liar resets it with one burst, and the wait before a discard can be hours. |
+| **Lag: time, less an allowance for each droplet, which a control droplet scales** | Chosen. A burst pays only for itself. |
+
+The control is one droplet of another id. It is not verified, because only its arrival matters: no peer can send faster than the link
+receives. A liar can only prolong it, so its result expires. The least allowance, 2 s, is the rate at which a copy of 164 GB takes as
+long as a rebuild of 14 TB at 100 Mbit/s. A sole holder that stays just above 1 Mbit/s therefore keeps its joiner. That takes an id
+with no reachable honest holder.
+
+The first version asked a peer that had answered `Busy` for the control, and waited for its backoff. Four attempts then took over
+120 s in a protocol test.
+
+## How many draws
+
+Copies add no id, so each further draw costs ids. With *D* draws and a share *h* of ids held, joins reach an unheld id at
+(1 − *h*)^(*D*−1) times the uniform rate. The steady state then has −*D* ln(1 − *h*) · *h* / (1 − (1 − *h*)^*D*) = *n* / 1,024.
+The cells are computed, not measured: distinct ids, and the share of joins that rebuild. The churn model gave 708 ids for two draws and
+393 for thirteen at 2,000 honest nodes (`experiments/unmerged-features.patch`).
+
+| Honest nodes | 1 draw | 2 | **3** | 12 |
+| --- | --- | --- | --- | --- |
+| 800 | 555, 46% | 464, 30% | 409, 22% | 240, 4.1% |
+| 2,000 | 879, 14% | 732, 8.1% | 642, 5.2% | 370, 0.5% |
+| 4,000 | 1,003, 2.0% | 908, 1.3% | 820, 0.8% | 499, 0.03% |
+| 8,000 | 1,024, 0.04% | 1,005, 0.04% | 960, 0.02% | 654, 0.0005% |
+
+More draws gain less than expected, since unheld ids accumulate. Three keep twice the 320 ids below which joiners mint, from 2,000
+nodes on. The offsets between draws come from the secret key, so the superblock needs only their count to find the first id again.
+
+## The liar that serves one epoch
+
+In `scenarios/slice-join-one-epoch.toml` (simulated), one id in six has only such holders. With validators' and with keys' manifests,
+no joiner downloaded four times its slice, where a rebuild is 85. The excess is the audit that must precede a discard, a third of an
+epoch, which is negligible at 52,000 epochs. A joiner that draws three such ids still rebuilds.
+
+## Syncs
+
+Manifests were written on one thread under one lock, and slices on four threads, each with two syncs. Both now run on up to 32 threads
+with a lock for each epoch modulo 32, and 16 copies are open instead of 8. `slice_join_syncs_serially.py` went from 2.1 syncs an epoch
+to 0.22 (one run; the changes were not measured apart). A file system merges concurrent syncs into one journal commit, but this was not
+measured on a hard disk. One `syncfs` for a batch would flush other programs' data too.
+
+## Time left
+
+The page had three extrapolations, the log of `rebuild` a fourth, and `node` none. The state machine now divides the remaining download
+by the verified rate of the later half of the join. Where the joiner's link is the limit, every estimate between 20% and 90% of a
+simulated join is within 25%, for copies under both kinds of manifests and for rebuilds. Where holders are the limit, their rate changes:
+the error had a median of 7% and a 90th percentile of 36% among routers, and of 29% and 123% in a crowd whose joins last 25 s. No
+estimate from past rates knows when other joiners will finish, or when a search will find a holder.
