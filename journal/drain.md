@@ -34,11 +34,21 @@ The first version passed its protocol tests and timed out on processes: a node a
 leaving node that it had the bodies. It now tells a leaving peer of every change. A node of 0.2.0 may do so only with its next clock report, after
 8 block intervals or at most 10 minutes.
 
+A model tester found three defects in that version:
+
+| Defect | Before | Fix | After |
+| --- | --- | --- | --- |
+| A successor sent back unsynced bodies. | It returned none of 40 blocks after a power loss at exit 0 (`drain_survives_power_loss`). | It syncs before it serves a leaving peer. A clean store writes nothing for that. | All 40 |
+| A failed dial removed a voter. | With three of four peers down, the fourth ended a drain (`drain_during_outage`). | Every known peer stays in the total. | Exit 3 until they return |
+| One inconclusive audit ended the limit of 8 epochs. | With 3 of 8 holders busy and 6 required, a node stored 40 saved epochs in 60 simulated seconds. | Open. Requiring a verdict or a persistent shortfall was tried. | At most 8 beside busy holders, but still 41 beside silent ones |
+
+A third of busy or silent holders among 13 or 31 caused no fetch.
+
 ## Limits
 
 - **No loss bound under 112 nodes.** If each of `n` nodes stores 1.5% of history, 60% of them store `0.009 n` of it, which is less than the history
   for `n < 112`, with any code. Such a network must exceed the 1.5%, and does: each node keeps every offered unsaved epoch raw. What no disk has room
   for raises `tail_alarm`, and keeps a drain from ending.
-- A challenge shows possession at one time. A successor can delete the data later, or lose its last unsynced bodies in a power loss.
+- A challenge shows possession at one time. A successor can delete the data later. One of 0.2.0 can lose its last minute of bodies in a power loss.
 - A 0.2.0 peer keeps a sample for the 30 s of its challenge, also if the sender has begun to leave since. That is an ordinary departure
   just after a proof, which the 40% covers.

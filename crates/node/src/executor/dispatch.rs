@@ -130,7 +130,7 @@ impl Executor {
                     context.report_outcome(Outcome::Served { connection, id, result });
                 })
             }
-            Job::Serve { connection, id, request, group } => {
+            Job::Serve { connection, id, request, group, is_client_leaving } => {
                 let archive = self.context.archive.as_ref();
                 let result = archive.and_then(|server| server.serve_request(&self.context, group, &request));
                 match result.or_else(|| serve::read_cached_response(&self.context, &request).map(Ok)) {
@@ -138,7 +138,7 @@ impl Executor {
                     None => self.spawn_job(&self.serve_worker, move |context| Outcome::Served {
                         connection,
                         id,
-                        result: serve::serve_request(context, request),
+                        result: serve::serve_request(context, request, is_client_leaving),
                     }),
                 }
             }

@@ -46,8 +46,19 @@ pub(super) fn read_cached_response(context: &Context, request: &Request) -> Opti
         .filter(|_| context.store.find_unlinked_pin().is_none())
 }
 
-pub(super) fn serve_request(context: &Context, request: Request) -> Result<Buffer, Refusal> {
-    match read_response(context, request) {
+/// If `is_client_leaving`, bodies and certificates are made durable first, since their other copy is about to be deleted.
+pub(super) fn serve_request(
+    context: &Context,
+    request: Request,
+    is_client_leaving: bool,
+) -> Result<Buffer, Refusal> {
+    let needs_sync = is_client_leaving
+        && matches!(
+            request,
+            Request::Bodies { .. } | Request::BodyPiece { .. } | Request::Certificates { .. }
+        );
+    let sync_result = if needs_sync { context.store.sync() } else { Ok(()) };
+    match sync_result.and_then(|()| read_response(context, request)) {
         Ok(payload) => payload.ok_or(Refusal::Unavailable),
         Err(error @ StoreError::Io { .. }) => {
             tracing::debug!("cannot serve a request: {error}");

@@ -269,7 +269,13 @@ impl Harness {
 
     pub fn serve_request(&mut self, request: Request) -> Result<Vec<u8>, Refusal> {
         let group = cistern_protocol::ClientGroup::from_ip([127, 0, 0, 1].into());
-        match self.run_job(Job::Serve { connection: SOURCE, group, id: RequestId(1), request }) {
+        match self.run_job(Job::Serve {
+            connection: SOURCE,
+            group,
+            id: RequestId(1),
+            request,
+            is_client_leaving: false,
+        }) {
             Outcome::Served { connection: SOURCE, id: RequestId(1), result } => {
                 result.map(|payload| payload.to_vec())
             }

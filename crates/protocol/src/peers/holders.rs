@@ -107,6 +107,11 @@ impl Peering {
             .filter(|record| self.connections.find_joined(record.key).is_none())
     }
 
+    /// The known peers that are not connected, also those whose dials have failed.
+    pub(crate) fn iter_unconnected_records(&self) -> impl Iterator<Item = &PeerRecord> {
+        self.iter_records(|_| true).filter(|record| self.connections.find_joined(record.key).is_none())
+    }
+
     /// The known peers that are not dialable, where a saturated link at either end may be the cause.
     pub(crate) fn iter_congested_records(&self, now: Now) -> impl Iterator<Item = &PeerRecord> {
         let is_saturated = self.is_link_saturated(now.monotonic);

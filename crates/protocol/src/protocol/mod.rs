@@ -27,7 +27,7 @@ use crate::history::reads::Reads;
 use crate::history::rebuild::Rebuild;
 use crate::history::slices::{SliceKeeper, draw_slice_id};
 use crate::history::streams::Streams;
-use crate::peers::Peering;
+use crate::peers::{DRAIN_CAPABILITY, Peering};
 use crate::serve::ServeQueue;
 use crate::state::blame::Blame;
 use crate::state::config::{Config, StoredState};
@@ -43,6 +43,7 @@ use crate::sync::readiness::Readiness;
 use crate::sync::{BodyFetcher, Claims, LoadMonitor};
 use crate::wire::event::{Action, Actions};
 use crate::wire::ids::{Now, RequestId};
+use crate::wire::job::Job;
 use crate::wire::message::{ARCHIVE_SLICE, Load};
 
 /// The time between deadline checks is half a typical latency, within these bounds.
@@ -184,7 +185,11 @@ impl Protocol {
             self.context.now = now;
             self.run_pass();
         }
-        self.context.actions.pop()
+        let mut action = self.context.actions.pop();
+        if let Some(Action::Run(Job::Serve { connection, is_client_leaving, .. })) = &mut action {
+            *is_client_leaving = self.context.peering.has_capability(*connection, DRAIN_CAPABILITY);
+        }
+        action
     }
 
     /// The monotonic time at which to call [`poll_action`](Self::poll_action) if no event comes first.

@@ -174,6 +174,8 @@ pub enum Job {
         id: RequestId,
         /// The data requested.
         request: Request,
+        /// Whether the client is draining, and may thus delete its copy of the bodies and certificates that it gets.
+        is_client_leaving: bool,
     },
     /// Work on certificates. Most of these give [`Outcome::Certificate`].
     Certificate(CertificateJob),

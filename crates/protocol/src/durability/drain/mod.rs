@@ -142,9 +142,11 @@ impl Drain {
             .filter(|(info, _)| info.is_outbound)
             .map(|(info, agrees)| (info.address.ip(), *agrees));
         let is_majority_of_network = || {
-            let undialed = context.peering.iter_undialed_records().map(|record| (record.address.ip(), false));
+            // The peers that remain during an outage may all lie, so a failed dial removes no voter.
+            let absent =
+                context.peering.iter_unconnected_records().map(|record| (record.address.ip(), false));
             let known = Vec::from_iter(
-                answers.iter().map(|(info, agrees)| (info.address.ip(), *agrees)).chain(undialed),
+                answers.iter().map(|(info, agrees)| (info.address.ip(), *agrees)).chain(absent),
             );
             Votes::count_answers(subnet_cap, known.into_iter()).is_majority()
         };

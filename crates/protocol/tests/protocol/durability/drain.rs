@@ -64,10 +64,15 @@ fn successor_counts_only_while_it_is_connected() {
 
 #[test]
 fn without_a_named_successor_most_peers_must_pass() {
-    for (honest_count, expected) in [(1, false), (2, true)] {
+    // One further peer is known, and rejects dials.
+    for (honest_count, peer_count, expected) in
+        [(1, 1, false), (1, 3, false), (2, 3, false), (2, 2, true), (3, 4, true)]
+    {
         let mut network = start_drain(0);
-        network.add_raw_holders(0..honest_count, Honest).add_raw_holders(honest_count..3, WithholdsBodies);
-        assert_eq!(is_drained_after(&mut network, 30), expected);
+        network
+            .add_raw_holders(0..honest_count, Honest)
+            .add_raw_holders(honest_count..peer_count, WithholdsBodies);
+        assert_eq!(is_drained_after(&mut network, 30), expected, "{honest_count} of {peer_count}");
     }
 }
 
