@@ -36,6 +36,7 @@ fn declarations_survive_serialization_and_stay_out_of_the_handshake() {
 fn invalid_declarations_name_their_cause() {
     for (declarations, expected) in [
         ("pin = '7'".to_owned(), "expected HEIGHT:ID"),
+        (format!("pin = '{}:{}'", u64::MAX, "ab".repeat(32)), "a height below 2^63"),
         ("certificates = {}".into(), "either interval or schedule"),
         ("certificates.interval = 0".into(), "interval is 0"),
         ("certificates.schedule = []".into(), "from_height = 0"),

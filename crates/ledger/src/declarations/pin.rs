@@ -17,7 +17,7 @@ pub struct BlockPin {
 
 /// A text is not a [`BlockPin`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("pin is {0:?}; expected HEIGHT:ID, with an id of 64 hexadecimal digits")]
+#[error("pin is {0:?}; expected HEIGHT:ID, with a height below 2^63 and an id of 64 hexadecimal digits")]
 pub struct PinError(String);
 
 impl FromStr for BlockPin {
@@ -25,7 +25,8 @@ impl FromStr for BlockPin {
 
     fn from_str(text: &str) -> Result<Self, PinError> {
         let parse_parts = |(height, id): (&str, &str)| {
-            Some(Self { height: height.parse().ok()?, id: BlockId(hex::FromHex::from_hex(id).ok()?) })
+            let height = height.parse().ok().filter(|&height: &u64| height < 1 << 63)?;
+            Some(Self { height, id: BlockId(hex::FromHex::from_hex(id).ok()?) })
         };
         text.trim().split_once(':').and_then(parse_parts).ok_or_else(|| PinError(text.to_owned()))
     }
