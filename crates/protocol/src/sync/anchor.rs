@@ -27,6 +27,15 @@ pub(super) fn get_distant_anchor_height(context: &Context) -> Option<u64> {
         .filter(|height| height - context.local.get_next_height() >= CHECKPOINT_INTERVAL)
 }
 
+/// Appends the anchor that header sync awaits, if there is one, to the `reason` for which the node is not ready.
+pub(super) fn append_anchor_cause(context: &Context, reason: String) -> String {
+    let Some(height) = get_anchor_height(context) else { return reason };
+    format!(
+        "{reason}; the headers must link to a pinned or previously stored block, so the node needs a peer, a POST or an \
+         import with the block at height {height} of that branch"
+    )
+}
+
 /// A response ends with a certificate, so only a request through a checkpoint is sure to return `height`.
 fn get_request_end(height: u64) -> u64 {
     height.checked_next_multiple_of(CHECKPOINT_INTERVAL).map_or(u64::MAX, |checkpoint| checkpoint + 1)

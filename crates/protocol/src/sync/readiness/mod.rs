@@ -14,6 +14,7 @@ use std::time::Duration;
 pub(crate) use self::clocks::get_clock_report_interval;
 use self::clocks::{PeerClocks, Sample, SampleWindow, compute_origin_unix_ms};
 use self::confirmation::ClockConfirmation;
+use super::anchor::append_anchor_cause;
 use crate::fetch::Peer;
 use crate::peers::{PeerInfo, Peering};
 use crate::state::context::Context;
@@ -156,7 +157,9 @@ impl Readiness {
         delivered: Option<(u64, u64)>,
         expects_peers: bool,
     ) -> Result<(), String> {
-        let origin_unix_ms = self.check_lag(now, delivered, context.local.get_tip().map(|tip| tip.height))?;
+        let origin_unix_ms = self
+            .check_lag(now, delivered, context.local.get_tip().map(|tip| tip.height))
+            .map_err(|reason| append_anchor_cause(context, reason))?;
         if !expects_peers {
             return Ok(());
         }
