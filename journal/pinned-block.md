@@ -88,3 +88,11 @@ otherwise take an epoch from every node. No rule passes both. Serving costs one 
 
 A wrong guess was that 0.1.0 leaves a trace of the lost tip, so that only those few directories need withhold. In that script it leaves
 neither `blobs/lost-tip` nor a copy of the damaged tip.
+
+## An anchor that no peer has reached
+
+The first build logged the pin once at the start. `not_ready_reason` said only that no block had been delivered, and a read of a held block
+had no response after 75 s: the store had the block, and the protocol an empty chain. The reason now names the height, and the read gets 503.
+
+A proof at a distance of 4,193,792 blocks from the pin has 184.5 MB. In one run of the dev profile on four loaded cores, `get --proof` took
+4.1 s and `verify-proof` 1.2 s. At a distance of 256 it has 12 kB.

@@ -1,4 +1,7 @@
-"""A node whose pin or lost tip no peer has reached names that height in its status, and continues once a peer has."""
+"""A node whose pin or lost tip no peer has reached names that height in its status, and continues once a peer has.
+
+Until then, a read of a held block below the pin gets 503.
+"""
 
 from pathlib import Path
 
@@ -17,16 +20,23 @@ def check_unreached_anchors() -> Verdict:
     genesis_path, pinned_id = Path("pinned.toml"), blake3(chain.blocks[PIN_HEIGHT].header).hexdigest()
     genesis_path.write_text(f'pin = "{PIN_HEIGHT}:{pinned_id}"\n' + chain.genesis_path.read_text())
 
-    nodes, reasons = {BLOCK_COUNT - 1: damaged_node, PIN_HEIGHT: Node(genesis_path)}, {}
+    pinned_node = Node(chain.genesis_path).start_process().require_status().load_blocks(chain, range(PEER_BLOCK_COUNT))
+    pinned_node.stop_process()
+    pinned_node.genesis_path = genesis_path
+    nodes, reasons = {BLOCK_COUNT - 1: damaged_node, PIN_HEIGHT: pinned_node}, {}
     for height, node in nodes.items():
         node.seed_addresses = [peer.listen_address]
         reasons[height] = node.start_process().require_status(ready=False).get_status()["not_ready_reason"]
     is_named = all(f"block at height {height} " in reason for height, reason in reasons.items())
+    paths = ("/v1/blocks/5", "/v1/blocks/5/proof", "/v1/blocks?from=0&until=5")
+    status_codes = {pinned_node.send_request("GET", path, timeout_s=10).status_code for path in paths}
 
     peer.load_blocks(chain, range(PEER_BLOCK_COUNT, BLOCK_COUNT))
     expected_status = {"ready": True, "held_height": BLOCK_COUNT - 1, "banned_peer_count": 0}
     has_recovered = wait_until(lambda: all(node.has_status(**expected_status) for node in (peer, *nodes.values())), 60)
-    return Verdict(is_named and has_recovered, f"{has_recovered=}, {reasons=}")
+    return Verdict(
+        is_named and status_codes == {503} and has_recovered, f"{has_recovered=}, {status_codes=}, {reasons=}"
+    )
 
 
 if __name__ == "__main__":

@@ -91,8 +91,11 @@ impl StreamRequest {
     }
 }
 
-/// Fails if a fault of `store` hides any of `heights`, so that damage never looks like the end of the chain.
+/// Fails if a fault of `store` or an unlinked pin hides any of `heights`, so that damage never looks like the end of the chain.
 pub(crate) fn check_readable(store: &Store, heights: &Range<u64>) -> Result<(), StreamError> {
+    if !heights.is_empty() && heights.start < store.get_next_height() && store.find_unlinked_pin().is_some() {
+        return Err(StreamError::Unavailable { height: heights.start });
+    }
     let unreadable_heights = store.find_fault().map(|fault| fault.unreadable_heights).unwrap_or_default();
     let height = heights.start.max(unreadable_heights.start);
     if height < heights.end.min(unreadable_heights.end) {
