@@ -4,8 +4,6 @@ None of these has passed the whole test suite. Each patch in `experiments/` is f
 
 | Patch | Contents | State |
 | --- | --- | --- |
-| `pending-drain.patch` | A successor syncs before it serves a leaving peer, and absent peers count in a drain. | The protocol tests pass. Its two scripts fail without it. |
-| `pending-pins.patch` | A read below an unlinked pin gets 503, the status names the awaited block, and a huge pin is refused. | 65 selected tests pass. Its row of the known issues is merged already. |
 | `pending-old-directories.patch` | Slot 0 of an old slice is checked against the headers. A drain covers the slices of unsaved epochs. | The first misses about one epoch in 1,024, and shards. The second fails its script: the drain reports a running successor as not connected. |
 | `pending-archive.patch` | Further work on seeding a network from an archive. | It conflicts with d884c11, and has no recorded result. |
 | `pending-store-checks.patch` | Scripts for interrupted migrations, the unreadable superblock, the btrfs subvolume and the stalled tip. | Not linted. |
