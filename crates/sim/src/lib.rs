@@ -29,9 +29,11 @@ pub mod supply_model;
 pub mod sweep;
 mod time;
 mod timeline;
+mod traffic;
 mod transport;
 mod world;
 
 pub use counters::Counter;
 pub use simulation::run_simulation;
+pub use traffic::Traffic;
 pub use world::Options;

@@ -121,7 +121,10 @@ impl<'a> Simulation<'a> {
 
     fn run_timeline(&mut self, timeline: &mut Timeline, mut reader: Option<&mut Reader>) -> SeriesRecorder {
         self.world.start_ns = self.now_ns;
-        self.nodes.iter_mut().for_each(|node| node.counters = Counters::default());
+        for node in &mut self.nodes {
+            node.counters = Counters::default();
+            node.transport.received_bytes.fill(Default::default());
+        }
         let joiners: Vec<NodeIndex> = (0..self.nodes.len())
             .filter(|&index| {
                 self.world.plans[index].group.is_joiner() && self.world.plans[index].group.is_honest()

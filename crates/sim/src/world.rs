@@ -70,6 +70,9 @@ pub struct World {
     pub options: Options,
     pub chain: Chain,
     pub plans: Vec<NodePlan>,
+    /// For each node, the index of its group in the scenario.
+    pub group_indices: Vec<usize>,
+    pub group_count: usize,
     pub faults: LinkFaults,
     pub environment: Arc<SimulatedEnvironment>,
     /// A node handles one batch of events at each multiple of this time. It is also the least latency.
@@ -113,6 +116,10 @@ impl World {
         Ok(Self {
             options: options.clone(),
             chain,
+            group_indices: (scenario.groups.iter().enumerate())
+                .flat_map(|(index, group)| std::iter::repeat_n(index, group.count))
+                .collect(),
+            group_count: scenario.groups.len(),
             faults: LinkFaults::default(),
             environment: Arc::new(SimulatedEnvironment::new(list_addresses(&plans, derive_address))),
             tick_ns,

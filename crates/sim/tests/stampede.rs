@@ -2,7 +2,7 @@
 
 use cistern_scenario::spec::Scenario;
 use cistern_sim::report::SimulationReport;
-use cistern_sim::{Counter, Options, run_simulation};
+use cistern_sim::{Counter, Options, Traffic, run_simulation};
 
 const NETWORK: &str = r#"
 timeout_s = 120
@@ -60,6 +60,18 @@ fn fast_joiners_divide_the_droplets() {
     // Sharing symbols without a division takes over 9 copies.
     let copy_count = 24.0 * report.profiles["honest"].counters[Counter::UploadedBytes] / 12e6;
     assert!(copy_count < 8.5, "{report}");
+}
+
+#[test]
+fn uplink_account_agrees_with_the_counters() {
+    let report = run_network(&[write_joiners("newcomer", 2, "'empty'", "inbound = false")]);
+    let account = &report.uplinks;
+    let droplet_bytes = 2.0 * report.profiles["newcomer"].counters[Counter::DropletBytes];
+    let accounted_bytes = account.sum_received_bytes("newcomer", Traffic::Droplets);
+    assert!((droplet_bytes..1.05 * droplet_bytes).contains(&accounted_bytes), "{report}");
+    assert_eq!(account.sum_received_bytes("honest", Traffic::Droplets), 0.0);
+    assert!(account.overhead_bytes["honest"].abs() < 0.05 * droplet_bytes, "{report}");
+    assert!((0.0..account.capacity_bytes["honest"] - droplet_bytes).contains(&account.idle_bytes["honest"]));
 }
 
 #[test]

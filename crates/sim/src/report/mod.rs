@@ -3,6 +3,7 @@
 mod joins;
 mod series;
 mod summary;
+mod uplinks;
 
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
@@ -22,6 +23,7 @@ pub use self::joins::JoinProfile;
 use self::series::GroupSeries;
 pub use self::series::Sample;
 pub(crate) use self::series::SeriesRecorder;
+pub use self::uplinks::{UplinkAccount, UplinkRow};
 use crate::counters::{Counter, Counters};
 use crate::node::Node;
 pub use crate::observer::Milestone;
@@ -40,6 +42,8 @@ pub struct SimulationReport {
     pub healing: Option<Healing>,
     /// Every group, lying ones included, by name.
     pub profiles: BTreeMap<String, GroupProfile>,
+    /// Who got the capacity of the honest uplinks.
+    pub uplinks: UplinkAccount,
 }
 
 /// The state after all faults were undone.
@@ -166,7 +170,13 @@ pub(crate) fn build_report(
     };
     let profiles = (scenario.groups.iter().zip(series.into_groups()))
         .map(|(group, series)| (group.name.clone(), build_profile(world, nodes, group.is_joiner(), series)));
-    SimulationReport { summary, trace_hash: String::new(), healing: None, profiles: profiles.collect() }
+    SimulationReport {
+        summary,
+        trace_hash: String::new(),
+        healing: None,
+        profiles: profiles.collect(),
+        uplinks: UplinkAccount::measure(scenario, world, nodes, run_s),
+    }
 }
 
 fn finish_node<'a>(world: &'a World, node: &Node, now_ns: u64, timeout_s: f64) -> FinishedNode<'a> {

@@ -4,11 +4,13 @@ use std::ops::Range;
 
 use cistern_scenario::profile::get_bytes_per_s;
 use cistern_scenario::spec::Scenario;
+use enum_map::EnumMap;
 use serde::Serialize;
 
 use crate::counters::{Counter, Counters};
 use crate::node::Node;
 use crate::time::{MILLISECOND_NS, SECOND_NS, STEP_NS, convert_to_ns, convert_to_s};
+use crate::traffic::{Traffic, TrafficBytes};
 use crate::world::{NodeIndex, World};
 
 /// A node's queues are sampled once in this many steps. It is prime, so that samples fall in every phase of a block.
@@ -23,6 +25,8 @@ pub struct Sample {
     pub download_bytes_per_s: f64,
     /// The bytes of droplets that resolved a symbol.
     pub resolving_bytes_per_s: f64,
+    /// The bytes that honest nodes sent, by purpose.
+    pub traffic_bytes_per_s: EnumMap<Traffic, f64>,
     /// The used fraction of the group's downlinks; 0 if they are unlimited.
     pub downlink_utilization: f64,
     /// The used fraction of the group's uplinks; 0 if they are unlimited.
@@ -44,12 +48,14 @@ pub(crate) struct GroupSeries {
     pub queue_delays_ms: Vec<[u32; 2]>,
     /// The sums over the members at the last sample.
     totals: Counters,
+    traffic_totals: TrafficBytes,
 }
 
 pub(crate) struct SeriesRecorder {
     next_sample_ns: u64,
     first_queue_sample_ns: u64,
     groups: Vec<GroupSeries>,
+    honest_group_indices: Vec<usize>,
 }
 
 impl SeriesRecorder {
@@ -59,6 +65,7 @@ impl SeriesRecorder {
             Some(GroupSeries {
                 members: *end - group.count..*end,
                 totals: Counters::default(),
+                traffic_totals: TrafficBytes::default(),
                 samples: Vec::new(),
                 queue_delays_ms: Vec::new(),
             })
@@ -69,6 +76,9 @@ impl SeriesRecorder {
             next_sample_ns: world.start_ns + SECOND_NS,
             first_queue_sample_ns: world.start_ns + convert_to_ns(first_join_s),
             groups: groups.collect(),
+            honest_group_indices: (0..scenario.groups.len())
+                .filter(|&index| scenario.groups[index].is_honest())
+                .collect(),
         }
     }
 
@@ -87,6 +97,13 @@ impl SeriesRecorder {
             let previous_totals = std::mem::replace(&mut group.totals, totals);
             let get_rate =
                 |counter| (totals[counter] - previous_totals[counter]) as f64 / members.len() as f64;
+            let traffic_totals = TrafficBytes::from_fn(|traffic| {
+                let sum_members = |&sender_index: &usize| -> u64 {
+                    members.iter().map(|node| node.transport.received_bytes[sender_index][traffic]).sum()
+                };
+                self.honest_group_indices.iter().map(sum_members).sum()
+            });
+            let previous_traffic = std::mem::replace(&mut group.traffic_totals, traffic_totals);
             let get_mean = |get_value: &dyn Fn(&Node) -> f64| {
                 members.iter().map(get_value).sum::<f64>() / members.len() as f64
             };
@@ -95,6 +112,9 @@ impl SeriesRecorder {
                 time_s: convert_to_s(now_ns - world.start_ns),
                 download_bytes_per_s: get_rate(Counter::DownloadedBytes),
                 resolving_bytes_per_s: get_rate(Counter::ResolvingBytes),
+                traffic_bytes_per_s: traffic_totals.map(|traffic, byte_count| {
+                    (byte_count - previous_traffic[traffic]) as f64 / members.len() as f64
+                }),
                 downlink_utilization: get_rate(Counter::DownloadedBytes)
                     / get_mean(&|node| get_bytes_per_s(get_profile(node).downlink_mbit)),
                 uplink_utilization: get_rate(Counter::UploadedBytes)

@@ -53,6 +53,7 @@ impl Display for SimulationReport {
                 )?;
             }
         }
+        self.uplinks.fmt(formatter)?;
         summary.write_failures(formatter)?;
         if let Some(healing) = &self.healing {
             let cause_suffix =

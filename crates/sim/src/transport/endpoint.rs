@@ -10,6 +10,8 @@ use super::tcp::{Reassembler, Sender};
 use crate::counters::Counter;
 use crate::payload::Payload;
 use crate::time::MILLISECOND_NS;
+use crate::traffic::Traffic;
+use crate::world::World;
 
 /// The header and tag of a TLS record.
 pub const RECORD_OVERHEAD_BYTES: u64 = 22;
@@ -32,6 +34,8 @@ pub struct ExpectedResponse {
     pub id: RequestId,
     pub max_payload_bytes: u64,
     pub counter: Counter,
+    pub traffic: Traffic,
+    pub received_bytes: u64,
 }
 
 pub struct Endpoint {
@@ -67,14 +71,21 @@ impl Endpoint {
         }
     }
 
-    pub fn expect_response(&mut self, id: RequestId, request: &Request, max_payload_bytes: u64) {
+    pub fn expect_response(
+        &mut self,
+        world: &World,
+        id: RequestId,
+        request: &Request,
+        max_payload_bytes: u64,
+    ) {
         let counter = match request {
             Request::Headers { .. } => Counter::HeaderBytes,
             Request::Bodies { .. } | Request::BodyPiece { .. } => Counter::BodyBytes,
             Request::Droplet { .. } => Counter::DropletBytes,
             _ => Counter::OtherPayloadBytes,
         };
-        self.expected.push(ExpectedResponse { id, max_payload_bytes, counter });
+        let traffic = Traffic::classify_request(world, request);
+        self.expected.push(ExpectedResponse { id, max_payload_bytes, counter, traffic, received_bytes: 0 });
     }
 
     pub fn find_expected(&self, id: RequestId) -> Option<usize> {

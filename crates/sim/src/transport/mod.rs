@@ -26,6 +26,7 @@ use self::packet::{Body, Socket};
 use self::send::OutboundMessage;
 use crate::counters::{Counter, Counters};
 use crate::time::{STEP_NS, TimerQueue, convert_to_ns, round_down_ns};
+use crate::traffic::TrafficBytes;
 use crate::world::{NodeIndex, World};
 
 /// A packet's rank has the sender's index above this many bits of sequence number.
@@ -75,6 +76,8 @@ pub struct Transport {
     /// The packets that a partition or a pause holds back. They arrive afterwards, as retransmissions would.
     held_packets: Vec<Packet>,
     pub events: VecDeque<Event>,
+    /// The messages and parts of payloads that have arrived, by the index of the sender's group.
+    pub received_bytes: Vec<TrafficBytes>,
 }
 
 impl Transport {
@@ -100,6 +103,7 @@ impl Transport {
             timers: TimerQueue::default(),
             held_packets: Vec::new(),
             events: VecDeque::new(),
+            received_bytes: vec![TrafficBytes::default(); world.group_count],
         }
     }
 

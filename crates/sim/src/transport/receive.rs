@@ -6,6 +6,7 @@ use super::endpoint::PROGRESS_INTERVAL_NS;
 use super::packet::{Body, Frame, Segment, Socket};
 use super::{Context, Timer, Transport};
 use crate::counters::Counter;
+use crate::traffic::Traffic;
 
 impl Transport {
     /// Acknowledges a segment of a closed connection too, so that a sender that has also closed can finish.
@@ -38,10 +39,12 @@ impl Transport {
     /// Closes the connection after a response that is unsolicited or too long, as the real transport does.
     fn receive_frame(&mut self, context: &mut Context, connection: ConnectionId, frame: Frame) {
         let Some(endpoint) = self.endpoints.get_mut(&connection) else { return };
+        let received_bytes = &mut self.received_bytes[context.world.group_indices[endpoint.remote.node]];
         let message = match frame {
             Frame::Close => return drop(self.remove_endpoint(context, connection)),
             Frame::Control(byte_count, control) => {
                 context.counters[Counter::ControlBytes] += byte_count;
+                received_bytes[Traffic::Control] += byte_count;
                 if let Control::Refuse { id, refusal } = control {
                     let Some(index) = endpoint.find_expected(id) else {
                         return self.disconnect(context, connection);
@@ -59,6 +62,9 @@ impl Transport {
                 let Some(index) = endpoint.find_expected(id).filter(is_within_limit) else {
                     return self.disconnect(context, connection);
                 };
+                let expected = &mut endpoint.expected[index];
+                received_bytes[expected.traffic] +=
+                    end_offset - std::mem::replace(&mut expected.received_bytes, end_offset);
                 if end_offset < payload.byte_count {
                     // The real transport reads all incomplete payloads at the same multiples of the interval.
                     if endpoint.unreported_progress.replace((id, end_offset)).is_none() {

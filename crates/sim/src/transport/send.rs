@@ -27,7 +27,7 @@ impl Transport {
     ) {
         let Some(endpoint) = self.endpoints.get_mut(&connection) else { return };
         context.counters[Counter::RequestCount] += 1;
-        endpoint.expect_response(id, &request, max_payload_bytes);
+        endpoint.expect_response(context.world, id, &request, max_payload_bytes);
         self.send_message(context, connection, Message::Control(Control::Request { id, request }));
     }
 
@@ -107,7 +107,7 @@ impl Transport {
                     if let Control::Request { id, request } = &control
                         && endpoint.find_expected(*id).is_none()
                     {
-                        endpoint.expect_response(*id, request, u64::MAX);
+                        endpoint.expect_response(context.world, *id, request, u64::MAX);
                     }
                     let mut frame = Vec::new();
                     wire::encode_control(&control, &mut frame)
