@@ -44,3 +44,21 @@
   `stale_slice_after_upgrade.py` is expected to fail: in most runs on one core, the earlier release has already fetched the present manifest.
 
 The durable tip now keeps a node on its branch. The files that 0.1.0 has left [stay open](../pinned-block.md#stale-slices).
+
+## The headers refute almost every stale slice
+
+"No local fix is left" was a wrong guess. Slot 0 is a plain symbol, whose index is the slice id plus a rotation that the epoch's last block id
+seeds. Each process now verifies it before the first use of an unchecked slice, and removes a slice that fails, with its marks and repair
+droplets. No manifest takes part, so a false one removes nothing. `stale_slice_after_upgrade.py` and
+`slice_that_an_earlier_release_kept_from_another_branch_is_not_held` pass. The cost is one droplet and the epoch's headers, once for each process.
+
+A pass is no proof. With 1,024 symbols, two branches have the same rotation in 1 of 1,024 epochs. If that symbol also lies in bodies that they
+share, as before the fork, slot 0 is right and the other 11 droplets are false. Two symbols of only zeros are equal too. So the disputes
+and the list of unchecked slices stay, and manifest keys use the disputes as well. `slice_of_another_branch_with_the_same_plain_symbol_is_not_held`
+is the expected failure. These options were judged by argument:
+
+| Option | Why not |
+| --- | --- |
+| Check all slices in the open | 55,000 droplets are 14 GB before the start. |
+| Withhold a slice until a second droplet is tested through peers | Where all nodes upgrade, each waits for the others: the plain droplets of 200 slices cover a fifth of the symbols. |
+| Withhold a shard until its audit | The same, since an audit needs 64 shards. A shard has no part that is verifiable alone. |

@@ -129,6 +129,7 @@ impl Store {
     pub fn prune_epoch(&self, epoch: u64) -> Result<()> {
         self.directory.check_writable()?;
         self.headers.sync_through(self.headers.get_epoch(epoch)?.last_height)?;
+        self.check_unknown_slice(epoch)?;
         let _guard = self.slices.lock_epoch(epoch);
         if !self.slices.scrub_file(epoch)? {
             return Err(StoreError::MissingSlice { epoch });
@@ -203,6 +204,7 @@ impl Store {
         let heights = self.headers.get_epoch_heights(epoch);
         let heights = heights.start..heights.end.min(self.get_next_height());
         self.headers.scrub_structure(heights.clone())?;
+        self.check_unknown_slice(epoch)?;
         for interval in get_interval(heights.start)..heights.end.div_ceil(CHECKPOINT_INTERVAL) {
             let part = get_interval_heights(interval);
             self.read_certificates(part.start.max(heights.start)..part.end.min(heights.end))?;

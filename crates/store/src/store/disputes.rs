@@ -51,11 +51,12 @@ impl Store {
         (&epochs & &self.get_slice_epochs()).intersection(&raw_epochs).next().map(|epochs| epochs.start)
     }
 
-    /// Loads the unchecked slices, and adds `new_epochs`. Call it before their ids are recorded.
-    pub(super) fn load_unchecked_slices(&self, new_epochs: &RangeSet<u64>) -> Result<()> {
+    /// Loads the unchecked slices, and adds those without an id. Call it before their ids are recorded.
+    pub(super) fn load_unchecked_slices(&self) -> Result<()> {
         let stored_epochs: RangeSet<u64> = read_blob_value(&self.directory, UNCHECKED_SLICES_BLOB)?;
-        let epochs = &stored_epochs | new_epochs;
+        let epochs = &stored_epochs | &self.list_slices_without_id()?;
         let has_changed = epochs != stored_epochs;
+        *self.unknown_slice_epochs.write() = epochs.clone();
         *self.unchecked_epochs.lock() = epochs;
         if has_changed {
             self.save_unchecked_slices();
@@ -125,6 +126,7 @@ impl Store {
 
     /// Ends the dispute of `epoch`, whose slice is now `droplets`.
     pub(super) fn end_dispute(&self, epoch: u64, droplets: &[VerifiedDroplet]) {
+        self.unknown_slice_epochs.write().remove(epoch..epoch + 1);
         if self.unchecked_epochs.lock().contains(&epoch) {
             self.unchecked_epochs.lock().remove(epoch..epoch + 1);
             self.save_unchecked_slices();

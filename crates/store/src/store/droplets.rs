@@ -85,7 +85,8 @@ impl Store {
     /// returns `None` if the droplet is not in memory or is damaged.
     pub fn read_cached_droplet(&self, epoch: u64, droplet: DropletId, pool: &BufferPool) -> Option<Buffer> {
         let file = self.select_files(droplet).get_open_file(epoch);
-        file.filter(|_| !self.has_unverified_manifest(epoch))?.read_cached_droplet(droplet, pool)
+        file.filter(|_| !self.has_unverified_manifest(epoch) && !self.is_slice_unknown(epoch))?
+            .read_cached_droplet(droplet, pool)
     }
 
     /// Like [`read_droplet`](Self::read_droplet), for a byte range that lies within the droplet.
@@ -109,7 +110,9 @@ impl Store {
 
     /// Returns the attachment of a held slice, which is empty if none was given.
     pub fn read_attachment(&self, epoch: u64) -> Result<Option<Bytes>> {
-        self.verify_held_manifest(epoch);
+        if !self.check_served_slice(epoch)? {
+            return Ok(None);
+        }
         self.slices.read_file(epoch, |file| Ok(file.index.attachment.clone()))
     }
 
@@ -124,7 +127,14 @@ impl Store {
 
     /// Checks the checksums of the slice of `epoch`, and returns whether one is held.
     pub fn scrub_slice(&self, epoch: u64) -> Result<bool> {
+        self.check_unknown_slice(epoch)?;
         self.slices.scrub_file(epoch)
+    }
+
+    /// Runs the checks that precede the first read of a slice, and returns whether it may be read.
+    fn check_served_slice(&self, epoch: u64) -> Result<bool> {
+        self.verify_held_manifest(epoch);
+        self.check_unknown_slice(epoch).map(|()| !self.is_slice_unknown(epoch))
     }
 
     fn select_files(&self, droplet: DropletId) -> &SliceStore {
@@ -138,7 +148,9 @@ impl Store {
         pool: &BufferPool,
         get_range: impl Fn(&SliceFile) -> Range<usize>,
     ) -> Result<Option<Buffer>> {
-        self.verify_held_manifest(epoch);
+        if !self.check_served_slice(epoch)? {
+            return Ok(None);
+        }
         let payload = self.select_files(droplet).read_file(epoch, |file| {
             let index = file.index.droplet_ids.iter().position(|&id| id == droplet);
             index.map(|index| file.read_range(index, get_range(file), pool)).transpose()

@@ -57,7 +57,6 @@ impl Store {
     /// [`remove_replaced_epochs`](Self::remove_replaced_epochs) needs.
     pub(super) fn record_epoch_ids(&self) -> Result<()> {
         self.directory.check_writable()?;
-        self.load_unchecked_slices(&self.list_slices_without_id()?)?;
         if !self.list_stale_epochs(&self.get_epochs())?.is_empty() {
             return Ok(());
         }
@@ -65,7 +64,7 @@ impl Store {
     }
 
     /// Includes the slices beyond lost headers.
-    fn list_slices_without_id(&self) -> Result<RangeSet<u64>> {
+    pub(super) fn list_slices_without_id(&self) -> Result<RangeSet<u64>> {
         let mut epochs = self.slices.get_held_epochs();
         for page in
             BTreeSet::from_iter(epochs.iter().cloned().flatten().map(|epoch| epoch / PAGE_EPOCH_COUNT))
@@ -114,15 +113,20 @@ impl Store {
     }
 
     pub(super) fn remove_epoch_data(&self, epoch: u64) -> Result<()> {
-        tracing::warn!(epoch, "removing the slice, manifest and marks that were stored for another branch");
+        self.remove_slice_data(epoch)?;
+        self.drafts.remove_file(&self.directory, epoch)?;
+        self.manifests.remove_file(&self.directory, epoch)?;
+        self.directory.sync_subdirectory(FileKind::Slice)
+    }
+
+    pub(super) fn remove_slice_data(&self, epoch: u64) -> Result<()> {
+        tracing::warn!(epoch, "removing the slice and marks that were stored for another branch");
         self.superblock.update(|superblock| {
             superblock.saved_epochs.remove(epoch..epoch + 1);
             superblock.verified_epochs.remove(epoch..epoch + 1);
         })?;
         self.repairs.remove_file(epoch)?;
         self.slices.remove_file(epoch)?;
-        self.drafts.remove_file(&self.directory, epoch)?;
-        self.manifests.remove_file(&self.directory, epoch)?;
         self.directory.sync_subdirectory(FileKind::Slice)
     }
 

@@ -153,7 +153,9 @@ impl Store {
                 saved_epochs.remove(epoch..epoch + 1);
             }
             self.sync_epoch(epoch)?;
-            if catch_damage(self.slices.copy_file(&source.slices, epoch))? == Ok(true) {
+            let result =
+                source.check_unknown_slice(epoch).and_then(|()| self.slices.copy_file(&source.slices, epoch));
+            if catch_damage(result)? == Ok(true) {
                 self.raw.release_heights(&(coded_heights & &RangeSet::from_iter([heights])));
                 _ = catch_damage(self.repairs.copy_file(&source.repairs, epoch))?;
             }

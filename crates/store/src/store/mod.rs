@@ -19,6 +19,7 @@ mod provisional;
 mod recovery;
 mod refusals;
 mod schedule;
+mod stale_slices;
 mod statements;
 mod superblock;
 
@@ -81,6 +82,10 @@ pub struct Store {
     disputed_epochs: Mutex<BTreeSet<u64>>,
     /// The epochs whose slice is older than their recorded id. Never locked during I/O.
     unchecked_epochs: Mutex<RangeSet<u64>>,
+    /// Those that this process has not checked against the headers. Never locked during I/O.
+    unknown_slice_epochs: RwLock<RangeSet<u64>>,
+    /// Serializes those checks, each of which builds the layout of an epoch.
+    slice_check_lock: Mutex<()>,
     pub(crate) node_state: Arc<NodeStateStore>,
     pub(crate) superblock: Arc<SuperblockStore>,
     /// Shared by slice writes, exclusive for a change of the slice id.
@@ -230,6 +235,8 @@ impl Store {
             verified_manifest_epochs: Mutex::default(),
             disputed_epochs: Mutex::default(),
             unchecked_epochs: Mutex::default(),
+            unknown_slice_epochs: RwLock::default(),
+            slice_check_lock: Mutex::default(),
             slice_id_lock: RwLock::default(),
             epoch_id_lock: Mutex::default(),
             bundle_id_lock: Mutex::default(),
@@ -252,6 +259,7 @@ impl Store {
         }
         // A store must open read-only and on a full disk too. A running node repeats this work.
         _ = store.recover_files();
+        store.load_unchecked_slices()?;
         _ = store.record_epoch_ids();
         store.load_statements()?;
         store.load_key_copies()?;

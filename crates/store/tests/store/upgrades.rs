@@ -164,13 +164,84 @@ fn certificates_that_an_earlier_release_kept_from_another_branch_are_not_returne
 }
 
 #[test]
-#[should_panic(expected = "known issue: stale_slice_after_fork")]
 fn slice_that_an_earlier_release_kept_from_another_branch_is_not_held() {
     let (chain, fork) = (Chain::new(20, 10), Chain::with_fork(20, 10, 15));
     let stale_file = create_old_slices(&chain).list_files().remove(SLICE_FILE).unwrap();
     let file_system = create_old_slices(&fork);
     file_system.edit_file(SLICE_FILE, |data| *data = stale_file);
     let store = fork.open_store(&file_system);
+    _ = store.scrub_epoch(1);
+    assert!(!store.get_slice_epochs().contains(&1));
+}
+
+/// Returns two branches that part within epoch 1. `has_same_symbol` is whether slot 0 of its slice is equal on both.
+fn create_branches(has_same_symbol: bool) -> [Chain; 2] {
+    let heights = (10..20).flat_map(|first| (first + 1..=20).map(move |second| [first, second]));
+    let is_match = |[chain, fork]: &[Chain; 2]| {
+        (chain.encode_slice(1)[0][..] == fork.encode_slice(1)[0][..]) == has_same_symbol
+    };
+    heights.map(|pair| pair.map(|height| Chain::with_fork(20, 10, height))).find(is_match).unwrap()
+}
+
+/// Returns an old directory of `fork` whose slice of epoch 1 is that of `chain`.
+fn create_stale_slice(chain: &Chain, fork: &Chain) -> MemoryFileSystem {
+    let stale_file = create_old_slices(chain).list_files().remove(SLICE_FILE).unwrap();
+    let file_system = create_old_slices(fork);
+    file_system.edit_file(SLICE_FILE, |data| *data = stale_file);
+    file_system
+}
+
+#[test]
+fn first_use_of_a_slice_that_the_headers_refute_removes_it_and_keeps_the_manifest() {
+    let [chain, fork] = create_branches(false);
+    let original = create_stale_slice(&chain, &fork);
+    let options = StoreOptions { mode: AccessMode::ReadOnly, ..build_options(&original) };
+    let report = Store::open_with(ROOT, &fork.genesis, options).unwrap().check_integrity().unwrap();
+    assert_eq!(Vec::from_iter(report.damage.iter().map(|damage| damage.cause)), [FormatError::Unverifiable]);
+    let store = fork.open_store(&original);
+    fork.write_bodies(&store, 10..20);
+    store.mark_epochs_saved(0..2).unwrap();
+    store.write_manifest(&sign_epoch(&fork, &fork.encode_slice(1))).unwrap();
+    drop(store);
+
+    const DROPLET: DropletId = DropletId { slice: SLICE_ID, slot: 5 };
+    let uses: [fn(&Store) -> bool; 6] = [
+        |store| store.read_droplet(1, DROPLET, &BufferPool::new()).is_ok(),
+        |store| store.read_droplet_range(1, DROPLET, 0..1, &BufferPool::new()).is_ok(),
+        |store| store.read_attachment(1).is_ok(),
+        |store| store.scrub_slice(1).is_ok(),
+        |store| store.scrub_epoch(1).is_ok(),
+        |store| store.prune_epoch(1).is_ok(),
+    ];
+    for (index, is_used) in uses.into_iter().enumerate() {
+        let store = fork.open_store(&original.copy_after_kill());
+        assert!(store.read_droplet_ids(1).unwrap().contains(&DROPLET));
+        assert!(store.read_cached_droplet(1, DROPLET, &BufferPool::new()).is_none());
+        assert!(!is_used(&store), "use {index}");
+        let sets = [store.get_slice_epochs(), store.get_saved_epochs(), store.get_manifest_epochs()];
+        assert_eq!(sets.map(|epochs| epochs.contains(&1)), [false, false, true], "use {index}");
+        assert!(store.get_raw_heights().into_iter().flatten().eq(10..20));
+        store.write_slice(1, &fork.encode_slice(1)).unwrap();
+        (0..2).for_each(|epoch| assert_droplets_match(&store, epoch, &fork.encode_slice(epoch)));
+    }
+}
+
+#[test]
+fn old_slice_beyond_lost_headers_is_kept_and_served_only_once_they_return() {
+    let chain = Chain::new(20, 10);
+    let file_system = create_old_slices(&chain);
+    file_system.delete_file("headers/tip");
+    let store = chain.open_store(&file_system);
+    assert!(store.scrub_slice(1).unwrap() && store.read_attachment(1).unwrap().is_none());
+    store.append_headers(&chain.verify_headers(0..20)).unwrap();
+    assert_droplets_match(&store, 1, &chain.encode_slice(1));
+}
+
+#[test]
+#[should_panic(expected = "known issue: stale_slice_after_fork")]
+fn slice_of_another_branch_with_the_same_plain_symbol_is_not_held() {
+    let [chain, fork] = create_branches(true);
+    let store = fork.open_store(&create_stale_slice(&chain, &fork));
     _ = store.scrub_epoch(1);
     assert!(!store.get_slice_epochs().contains(&1), "known issue: stale_slice_after_fork");
 }
@@ -270,7 +341,7 @@ fn create_old_manifest(chain: &Chain, manifest: &VerifiedManifest) -> MemoryFile
 
 #[test]
 fn slice_that_an_earlier_release_kept_with_its_manifest_from_another_branch_is_not_served() {
-    let (chain, fork) = (Chain::new(20, 10), Chain::with_fork(20, 10, 15));
+    let [chain, fork] = create_branches(true);
     let mut stale_files =
         create_old_manifest(&chain, &sign_epoch(&chain, &chain.encode_slice(1))).list_files();
     let original = create_old_manifest(&fork, &sign_epoch(&fork, &fork.encode_slice(1)));
@@ -301,10 +372,8 @@ fn slice_that_an_earlier_release_kept_with_its_manifest_from_another_branch_is_n
 
 #[test]
 fn slice_of_another_branch_is_disputed_by_a_manifest_and_replaced_with_its_mark() {
-    let (chain, fork) = (Chain::new(20, 10), Chain::with_fork(20, 10, 15));
-    let stale_file = create_old_slices(&chain).list_files().remove(SLICE_FILE).unwrap();
-    let (file_system, droplets) = (create_old_slices(&fork), fork.encode_slice(1));
-    file_system.edit_file(SLICE_FILE, |data| *data = stale_file);
+    let [chain, fork] = create_branches(true);
+    let (file_system, droplets) = (create_stale_slice(&chain, &fork), fork.encode_slice(1));
     let store = fork.open_store(&file_system);
     store.mark_epochs_saved(0..2).and_then(|()| store.write_manifest(&sign_epoch(&fork, &droplets))).unwrap();
     let restarted = fork.open_store(&file_system.copy_after_kill());
