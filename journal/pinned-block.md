@@ -78,7 +78,7 @@ never meant that no fork exists elsewhere. A pin in the genesis file selects the
 ## Stale slices
 
 The durable tip keeps a node on its branch, so no new stale slice arises. A directory in which 0.1.0 has already changed branches
-[stays open](bugs/stale_slice_after_fork.md), and so the disputes that repair it stay too: no pin or hash link says anything about a file
+[needs its own check](bugs/stale_slice_after_fork.md), and the disputes that repair it stay: no pin or hash link says anything about a file
 that names no block.
 
 Such a directory has an old slice and a valid manifest that contradicts it. So does a correct one beside a false manifest, and only the
@@ -96,3 +96,5 @@ had no response after 75 s: the store had the block, and the protocol an empty c
 
 A proof at a distance of 4,193,792 blocks from the pin has 184.5 MB. In one run of the dev profile on four loaded cores, `get --proof` took
 4.1 s and `verify-proof` 1.2 s. At a distance of 256 it has 12 kB.
+
+"No rule passes both", under stale slices, was wrong: [the headers decide](bugs/stale_slice_after_fork.md#the-headers-refute-almost-every-stale-slice) by slot 0.

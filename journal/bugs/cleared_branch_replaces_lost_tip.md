@@ -12,3 +12,14 @@
   `cleared_branch_below_its_evidence_does_not_replace_lost_headers`.
 
 Closed by [hash links to the pin and the durable tip](../pinned-block.md#anchors).
+
+## A tip that was lost before the upgrade
+
+The migration then knows the header count, but no id to link to, so any certified branch replaced the tip and its bodies, as in 0.2.0
+(`fork_replaces_tip_lost_before_upgrade.py`). Each header above the last anchor and below that count must now match what has survived at its
+height: the four bytes of its id that 0.2.0 recorded for 1,024 blocks, its body, its certificate, and the ids of epochs and bundles. The
+check is in the store's append, so it covers peers, POST, `import` and mounts, and it runs before anything is removed.
+
+A contradiction is refused without a halt or a ban, since the directory cannot name the held block, and its data may itself be stale. A pin at or
+above that height overrides the data. Treating the last four bytes as an anchor was rejected: they can be ground with 2^32 attempts, whereas
+the bodies cannot, and earlier releases have none. A height of which nothing has survived is that of a replaced disk.

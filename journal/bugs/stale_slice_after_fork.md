@@ -1,4 +1,4 @@
-# A slice and a manifest of another branch were served (partly open)
+# A slice and a manifest of another branch were served
 
 - **Found by:** a model that tested the store and disks.
 - **How it showed:** a node lost its tip, and restarted on another branch. An honest newcomer banned it.
@@ -54,11 +54,33 @@ droplets. No manifest takes part, so a false one removes nothing. `stale_slice_a
 
 A pass is no proof. With 1,024 symbols, two branches have the same rotation in 1 of 1,024 epochs. If that symbol also lies in bodies that they
 share, as before the fork, slot 0 is right and the other 11 droplets are false. Two symbols of only zeros are equal too. So the disputes
-and the list of unchecked slices stay, and manifest keys use the disputes as well. `slice_of_another_branch_with_the_same_plain_symbol_is_not_held`
-is the expected failure. These options were judged by argument:
+and the list of unchecked slices stay, and manifest keys use the disputes as well. These options were judged by argument:
 
 | Option | Why not |
 | --- | --- |
 | Check all slices in the open | 55,000 droplets are 14 GB before the start. |
 | Withhold a slice until a second droplet is tested through peers | Where all nodes upgrade, each waits for the others: the plain droplets of 200 slices cover a fifth of the symbols. |
 | Withhold a shard until its audit | The same, since an audit needs 64 shards. A shard has no part that is verifiable alone. |
+| Distrust the neighbors of a refuted slice | The stale epochs are consecutive, but one alone is the likeliest case, since a lost tip has under 256 blocks. |
+
+A refuted slice also takes the shards that end within its epoch and have no recorded id. The first read of a shard checks those slices.
+
+## Limit
+
+What is left is damage that nobody has read. It needs a certified fork, headers lost under 0.1.0 during it, a stale epoch that is not raw, and
+then the same slot 0 on both branches; or a shard whose epoch has no refuted slice.
+
+No rule can withhold such a file. Each other droplet is the XOR of several symbols of which the directory has only hashes, and a shard is one
+of the 64 that a check needs. So the directory cannot be told from a correct one of 0.1.0. A rule that withholds the first withholds the
+second, and a network of such directories then has no copy of its pruned history, nor any peer that could confirm a slice. These attempts to
+break that argument failed:
+
+| Attempt | Why it fails |
+| --- | --- |
+| A trace of the lost tip | 0.1.0 leaves none, and rewrites the tip file. |
+| File times | Both branches were built at the same time. |
+| The padding of the symbols | It bounds a droplet's last nonzero byte, which is equal for blocks of equal size. |
+| A pin as the sign of a fork | A genesis file may have one without any fork, and every node would withhold at once. |
+
+The bytes reach no output and count toward no deletion: a peer checks each symbol and certificate against the headers, and each sample against
+its raw epoch. The node is one of the 40% that may lie, for one epoch. A manifest or the raw epoch replaces the slice.

@@ -118,6 +118,11 @@ pub enum StoreError {
     )]
     HeaderConflict { height: u64, stored: BlockId, offered: BlockId },
     #[error(
+        "block {offered} at height {height} is on another branch than the data that has outlived the lost headers; to \
+         replace that data, pin a block at or above that height"
+    )]
+    LostTipConflict { height: u64, offered: BlockId },
+    #[error(
         "{} has block {held}, which is on another branch than the pinned block {pin}; correct the pin, or use a new data \
          directory",
         directory.display()

@@ -161,6 +161,15 @@ impl RawStore {
         }
     }
 
+    /// Returns the body that the log of `epoch` has intact for `height`, which has no header.
+    pub fn read_surviving_body(&self, epoch: u64, height: u64) -> Result<Option<Vec<u8>>> {
+        if !self.unverified_epochs.lock().contains_key(&epoch) {
+            return Ok(None);
+        }
+        let _guard = self.removal_lock.read();
+        Ok(catch_damage(self.logs.get_log(epoch)?.peek_frame(height))?.ok())
+    }
+
     pub fn read_unchecked_range(&self, height: u64, offset: u64, bytes: &mut [u8]) -> Option<()> {
         let epoch =
             self.headers.find_epoch_index(height).filter(|_| self.held_heights.read().contains(&height))?;

@@ -49,6 +49,10 @@ impl From<BlockError> for JobError {
         match error {
             BlockError::Chain(ChainError::Conflict { .. }) => Self::Conflict(message),
             BlockError::ClearedFork { probe_height, .. } => Self::ClearedConflict { probe_height },
+            BlockError::Store(StoreError::LostTipConflict { .. }) => {
+                tracing::warn!("{message}");
+                Self::ClearedConflict { probe_height: None }
+            }
             BlockError::UncertifiedFork { reason, held_headers, probe_height } => {
                 Self::UncertifiedConflict { reason, held_headers, probe_height }
             }

@@ -91,7 +91,7 @@ impl CertificateFiles {
     }
 
     /// Like [`remove_later_heights`](Self::remove_later_heights), for `heights` of `interval`.
-    pub(super) fn remove_heights(&self, interval: u64, heights: HeightMask) -> Result<()> {
+    pub fn remove_heights(&self, interval: u64, heights: HeightMask) -> Result<()> {
         let _guard = self.write_lock.lock();
         let mut record = self.read_file(interval)?;
         let coded_heights = record.compute_summary().coded_heights;

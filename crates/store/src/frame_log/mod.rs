@@ -181,6 +181,11 @@ impl FrameLog {
         Ok(payload)
     }
 
+    /// Unlike [`read_frame`](Self::read_frame), it does not mark the frame as authentic.
+    pub fn peek_frame(&self, key: u64) -> Result<Vec<u8>> {
+        Ok(self.read_payload(key, |byte_count| vec![0; byte_count])?.0)
+    }
+
     fn read_payload<B>(&self, key: u64, allocate: impl FnOnce(usize) -> B) -> Result<(B, FrameLocation)>
     where
         B: DerefMut<Target = [u8]>,

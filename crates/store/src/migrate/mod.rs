@@ -10,7 +10,7 @@ mod version;
 
 use rangemap::RangeSet;
 
-pub(crate) use self::records::{OldRecords, remove_old_records};
+pub(crate) use self::records::{OldRecords, RecentIds, remove_old_records};
 pub(crate) use self::version::{raise_version, write_pending_format};
 use crate::error::Result;
 use crate::store::Store;

@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use cistern_code::SliceId;
 use cistern_code::certificates::HeightMask;
+use cistern_ledger::Header;
 use rangemap::RangeSet;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -56,8 +57,27 @@ pub(super) struct HoldingDetails {
     pub header_count: u64,
     raw_heights: RangeSet<u64>,
     certificate_intervals: RangeSet<u64>,
-    _recent_ids: (u64, Vec<[u8; 4]>),
+    recent_ids: RecentIds,
     tip_certificates: (u64, HeightMask),
+}
+
+/// The first four bytes of the ids of the 1,024 newest blocks at the last sync of release 0.2.0.
+#[derive(Default, Deserialize)]
+pub(crate) struct RecentIds {
+    first_height: u64,
+    prefixes: Vec<[u8; 4]>,
+}
+
+impl RecentIds {
+    pub fn read(directory: &Directory) -> Result<Self> {
+        Ok(read_blob::<HoldingDetails>(directory, DETAILS_BLOB)?.recent_ids)
+    }
+
+    pub fn has_other_id(&self, header: &Header) -> bool {
+        let index = header.height.checked_sub(self.first_height);
+        let prefix = index.and_then(|index| self.prefixes.get(index as usize));
+        prefix.is_some_and(|prefix| !header.id.0.starts_with(prefix))
+    }
 }
 
 pub(crate) struct OldRecords {
@@ -124,10 +144,11 @@ impl OldRecords {
 }
 
 /// Call it once the superblock is durable. `state` is the last, since it marks the migration as unfinished.
-pub(crate) fn remove_old_records(directory: &Directory) -> Result<()> {
+pub(crate) fn remove_old_records(directory: &Directory, needs_recent_ids: bool) -> Result<()> {
     let blobs = [HOLDINGS_BLOB, DETAILS_BLOB, LOST_TIP_BLOB, SEALED_EPOCH_COUNT_BLOB, MANIFEST_EPOCHS_BLOB];
     let kinds = [FileKind::RollbackMarker, FileKind::HoldingsCopy, FileKind::StateReserve, FileKind::State];
-    for id in blobs.into_iter().filter_map(FileId::from_blob_name).chain(kinds.map(FileId::from)) {
+    let blobs = blobs.into_iter().filter(|&name| !(needs_recent_ids && name == DETAILS_BLOB));
+    for id in blobs.filter_map(FileId::from_blob_name).chain(kinds.map(FileId::from)) {
         if directory.count_generations(&id) > 0 {
             directory.remove_file(&id).and_then(|()| directory.sync_subdirectory(id.kind))?;
         }

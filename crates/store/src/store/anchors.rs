@@ -23,7 +23,7 @@ pub(super) struct HashLinks {
 }
 
 impl Store {
-    fn iter_declared_blocks(&self) -> impl Iterator<Item = BlockPin> {
+    pub(super) fn iter_declared_blocks(&self) -> impl Iterator<Item = BlockPin> {
         self.iter_pins().chain(self.get_durable_tip())
     }
 

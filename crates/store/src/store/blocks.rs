@@ -22,6 +22,7 @@ impl Store {
         self.directory.check_writable()?;
         let linked_pin = self.find_pin_linked_by(headers.get_heights().end);
         let epochs = self.headers.append_headers(headers, |epochs| {
+            self.check_surviving_data(headers, epochs)?;
             self.remove_stale_shards(headers.get_headers())?;
             self.remove_stale_epochs(epochs)
         })?;

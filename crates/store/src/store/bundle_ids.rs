@@ -9,6 +9,7 @@
 //! before the header at its last height is appended. A shard without a recorded id is kept.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use cistern_code::certificates::{HeightMask, get_interval, get_interval_heights};
 use cistern_ledger::{BlockId, Header};
@@ -33,6 +34,29 @@ impl Store {
         ignore_media_error(self.write_blob(&name, &format::encode_value(&ids))).map(drop)
     }
 
+    /// Returns the page of ids that covers `height`.
+    pub(super) fn read_bundle_ids(&self, height: u64) -> Result<BTreeMap<u64, BlockId>> {
+        read_blob_value(&self.directory, &get_blob_name(height))
+    }
+
+    /// Removes each shard that ends within `heights`, lacks its raw certificates, and has no recorded id.
+    pub(super) fn remove_shards_without_id(&self, heights: Range<u64>) -> Result<()> {
+        let files = &self.headers.certificates;
+        for interval in get_interval(heights.start)..=get_interval(heights.end - 1) {
+            let Ok(record) = catch_damage(files.read_record(interval))? else { continue };
+            let ids = self.read_bundle_ids(get_interval_heights(interval).start)?;
+            let last_heights = (record.shards.iter())
+                .filter_map(|shard| find_last_height(interval, shard.heights))
+                .filter(|height| heights.contains(height) && !ids.contains_key(height))
+                .filter(|height| !record.certificates.contains_key(height));
+            let last_heights = HeightMask::from_iter(last_heights);
+            if !last_heights.is_empty() {
+                files.remove_heights(interval, last_heights)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Removes each shard whose last block one of the new ones among `headers` replaces.
     pub(super) fn remove_stale_shards(&self, headers: &[Header]) -> Result<()> {
         let (files, next_height) = (&self.headers.certificates, self.get_next_height());
@@ -43,8 +67,7 @@ impl Store {
             if pruned_heights.is_empty() {
                 continue;
             }
-            let ids: BTreeMap<u64, BlockId> =
-                read_blob_value(&self.directory, &get_blob_name(run[0].height))?;
+            let ids = self.read_bundle_ids(run[0].height)?;
             for &Header { height, id, .. } in
                 run.iter().filter(|header| pruned_heights.contains(header.height))
             {

@@ -29,6 +29,9 @@ impl Store {
     /// Returns the optional certificates and the shards of `interval`.
     pub fn read_interval(&self, interval: u64) -> Result<IntervalRecord> {
         self.salvage_certificates(interval)?;
+        if !self.headers.certificates.get_summary(interval).get_pruned_heights().is_empty() {
+            self.check_slices_of_interval(interval);
+        }
         self.headers.read_interval(interval)
     }
 

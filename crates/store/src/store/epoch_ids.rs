@@ -97,7 +97,7 @@ impl Store {
         self.list_stale_epochs(epochs)?.into_iter().try_for_each(|epoch| self.remove_epoch_data(epoch))
     }
 
-    fn list_stale_epochs(&self, epochs: &[EpochSummary]) -> Result<Vec<u64>> {
+    pub(super) fn list_stale_epochs(&self, epochs: &[EpochSummary]) -> Result<Vec<u64>> {
         let mut stale_epochs = Vec::new();
         for epochs in
             epochs.chunk_by(|left, right| left.index / PAGE_EPOCH_COUNT == right.index / PAGE_EPOCH_COUNT)

@@ -36,7 +36,9 @@ impl Store {
         }
         let proven_heights = self.list_proven_heights(hidden);
         let header_result = match self.copy_headers(&source) {
-            Err(error @ StoreError::HeaderConflict { .. }) => return Err(error),
+            Err(error @ (StoreError::HeaderConflict { .. } | StoreError::LostTipConflict { .. })) => {
+                return Err(error);
+            }
             result => result,
         };
         let end_height = self.get_next_height().min(source.get_next_height());

@@ -13,6 +13,7 @@ mod fork_evidence;
 mod hidden;
 mod key_manifests;
 mod losses;
+mod lost_tip;
 mod manifests;
 mod pins;
 mod provisional;

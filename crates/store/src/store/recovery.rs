@@ -157,7 +157,11 @@ impl Store {
             _ = catch_damage(recover(self, id.index)).inspect_err(|_| faults.insert_file(&id))?;
         }
         self.superblock.repair_copies()?;
-        ignore_media_error(migrate::remove_old_records(&self.directory))?;
+        let (durable_tip, header_count) =
+            self.inspect_superblock(|superblock| (superblock.durable_tip, superblock.required_header_count));
+        let needs_recent_ids = durable_tip.map_or(0, |tip| tip.height + 1) < header_count
+            && self.headers.get_durable_height() < header_count;
+        ignore_media_error(migrate::remove_old_records(&self.directory, needs_recent_ids))?;
         let intervals = self.headers.certificates.list_damaged_intervals();
         intervals.into_iter().try_for_each(|interval| self.salvage_certificates(interval))?;
         self.find_sync_failure().map_or(Ok(()), |_| self.headers.sync())

@@ -4,6 +4,7 @@
 //! Slot 0 is a plain symbol, which the epoch's last block id selects, so the check needs no peer. A failure refutes the
 //! slice. A pass does not prove it: see `journal/bugs/stale_slice_after_fork.md`.
 
+use cistern_code::certificates::get_interval_heights;
 use cistern_code::{BufferPool, DropletId, EpochLayout, LayoutError, SymbolVerifier};
 
 use super::Store;
@@ -17,7 +18,7 @@ impl Store {
     }
 
     /// Fails if the headers refute the slice of `epoch`, or are unreadable. A writable store removes a refuted slice,
-    /// unless it is halted. A slice beyond the stored headers stays unknown.
+    /// unless it is halted or its headers may be the other branch's. A slice beyond the stored headers stays unknown.
     pub(super) fn check_unknown_slice(&self, epoch: u64) -> Result<()> {
         if !self.is_slice_unknown(epoch) || epoch >= self.get_epoch_count() {
             return Ok(());
@@ -32,6 +33,17 @@ impl Store {
             None => {}
         }
         Ok(())
+    }
+
+    /// Checks the slices whose refutation removes a shard of `interval`.
+    pub(super) fn check_slices_of_interval(&self, interval: u64) {
+        let heights = get_interval_heights(interval);
+        let find_epoch = |height| self.headers.find_epoch_index(height).unwrap_or(self.get_epoch_count());
+        for epoch in find_epoch(heights.start)..=find_epoch(heights.end - 1) {
+            if let Err(error) = self.check_unknown_slice(epoch) {
+                tracing::warn!("{error}");
+            }
+        }
     }
 
     /// Returns whether slot 0 matches the headers of `epoch`, or `None` if it is not held.
@@ -62,7 +74,12 @@ impl Store {
         if !self.is_slice_unknown(epoch) {
             return Ok(());
         }
-        if self.directory.is_writable() && self.inspect_superblock(|superblock| superblock.halt.is_none()) {
+        if self.directory.is_writable()
+            && self.get_halt().is_none()
+            && self.get_unanchored_lost_heights().is_empty()
+        {
+            // The shards first, because only the slice refutes them.
+            self.remove_shards_without_id(self.headers.get_epoch_heights(epoch))?;
             self.remove_slice_data(epoch)?;
         }
         let error =

@@ -12,6 +12,7 @@ use crate::chain::{Chain, ROOT, SLICE_ID, SUPERBLOCK_NAMES, assert_droplets_matc
 use crate::compatibility::IDENTIFYING_NAMES;
 use crate::directories::read_tree;
 use crate::memory_file_system::{Faults, MemoryFileSystem};
+use crate::upgrades::assert_fork_is_refused;
 
 const RELEASES: [&str; 4] = ["9c8b573", "43f87ef", "ddf3207", "6f1e2f3"];
 const BLOCK_COUNT: u64 = 300;
@@ -51,6 +52,20 @@ fn assert_migrated(file_system: &MemoryFileSystem) {
         assert_eq!(Preamble::parse(&files[name]).unwrap().version, FORMAT_VERSION, "{name}");
     }
     assert_eq!(files.keys().find(|name| name.starts_with("state") || name.contains("holding")), None);
+}
+
+#[test]
+fn fork_does_not_replace_a_tip_that_was_lost_before_the_upgrade() {
+    let (chain, fork) = (create_chain(), Chain::with_fork(BLOCK_COUNT, 120, 280));
+    for release in RELEASES {
+        let file_system = load_fixture(release);
+        file_system.delete_file("headers/tip");
+        // The recorded prefixes of the ids suffice.
+        if release == "6f1e2f3" {
+            file_system.delete_file("raw/0000000002.log");
+        }
+        assert_fork_is_refused(&file_system, [&chain, &fork], 280);
+    }
 }
 
 #[test]

@@ -1,11 +1,13 @@
 //! Directories without the records that an earlier release did not write.
 
+use cistern_code::certificates::CertificateBundle;
 use cistern_code::{
     BufferPool, DropletId, Manifest, SLICE_HASH_BYTES, VerifiedDroplet, VerifiedManifest, hash_droplets,
 };
+use cistern_ledger::BlockPin;
 use cistern_ledger::reference::ChainBuilder;
 use cistern_store::format::{FRAME_HEADER_BYTES, FormatError, PREAMBLE_BYTES, Preamble, encode_record};
-use cistern_store::{AccessMode, Store, StoreOptions};
+use cistern_store::{AccessMode, Store, StoreError, StoreOptions};
 
 use crate::chain::{
     Chain, ROOT, SLICE_ID, SUPERBLOCK_NAMES, assert_droplets_match, build_options, build_parameters,
@@ -238,12 +240,60 @@ fn old_slice_beyond_lost_headers_is_kept_and_served_only_once_they_return() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: stale_slice_after_fork")]
-fn slice_of_another_branch_with_the_same_plain_symbol_is_not_held() {
-    let [chain, fork] = create_branches(true);
-    let store = fork.open_store(&create_stale_slice(&chain, &fork));
-    _ = store.scrub_epoch(1);
-    assert!(!store.get_slice_epochs().contains(&1), "known issue: stale_slice_after_fork");
+fn first_read_of_an_old_shard_removes_it_if_the_headers_refute_the_slice_of_its_last_block() {
+    let [chain, fork] = create_branches(false);
+    for (stored_chain, expected_heights) in [(&chain, 1..8), (&fork, 1..20)] {
+        let source = MemoryFileSystem::default();
+        let store = stored_chain.open_with_headers(&source);
+        for heights in [1..8, 8..20] {
+            let records = stored_chain.get_records(heights).iter();
+            let entries = records.map(|record| (record.header.height, record.certificate.clone().unwrap()));
+            store.prune_certificates(0, &CertificateBundle::encode(entries.collect())).unwrap();
+        }
+        let file_system = create_stale_slice(stored_chain, &fork);
+        file_system.add_file(CERTIFICATE_FILE, source.list_files().remove(CERTIFICATE_FILE).unwrap());
+        let record = fork.open_store(&file_system).read_interval(0).unwrap();
+        assert_eq!(record.compute_summary().coded_heights, expected_heights.collect());
+    }
+}
+
+/// Asserts that `store` refuses `fork` at `conflict_height` and changes no file, and then accepts `chain`.
+pub fn assert_fork_is_refused(
+    file_system: &MemoryFileSystem,
+    [chain, fork]: [&Chain; 2],
+    conflict_height: u64,
+) {
+    chain.open_store(file_system).sync().unwrap();
+    let store = chain.open_store(file_system);
+    let (files, heights) = (file_system.list_files(), store.get_next_height()..chain.records.len() as u64);
+    let result = store.append_headers(&fork.verify_headers(heights.clone()));
+    assert!(
+        matches!(result, Err(StoreError::LostTipConflict { height, .. }) if height == conflict_height),
+        "{result:?}"
+    );
+    assert!(file_system.list_files() == files);
+    store.append_headers(&chain.verify_headers(heights)).unwrap();
+}
+
+#[test]
+fn fork_does_not_replace_a_lost_tip_whose_bodies_survive_unless_it_is_pinned() {
+    let (chain, fork) = (Chain::new(25, 10), Chain::with_fork(25, 10, 13));
+    let file_system = create_old_directory(&chain);
+    file_system.delete_file("headers/tip");
+    let store = chain.open_store(&file_system.copy_after_kill());
+    store.set_pin(BlockPin { height: 24, id: fork.records[24].header.id }).unwrap();
+    store.append_headers(&fork.verify_headers(0..25)).unwrap();
+    assert_fork_is_refused(&file_system, [&chain, &fork], 13);
+}
+
+#[test]
+fn fork_does_not_replace_lost_headers_whose_certificates_survive() {
+    let (chain, fork) = (Chain::new(300, 1000), Chain::with_fork(300, 1000, 100));
+    let file_system = MemoryFileSystem::default();
+    chain.write_bodies(&chain.open_with_headers(&file_system), 299..300);
+    downgrade_directory(&chain, &file_system);
+    ["headers/tip", "headers/0000000000.pack"].into_iter().for_each(|name| file_system.delete_file(name));
+    assert_fork_is_refused(&file_system, [&chain, &fork], 100);
 }
 
 #[test]
