@@ -3,7 +3,7 @@
 ## Problem
 
 The decoder gave 2.87 GB/s on one core of the benchmark machine against a target of 3, and the default epoch was its best case. On a shared EPYC
-(Zen 5) at a load average of 90, `cargo run --release -p cistern-erasure-baselines -- workloads` gave 2.68 GB/s for 2 MB
+(Zen 5) at a load average of 90, `cargo run --release -p cistern-erasure-baselines --example erasure-baselines -- workloads` gave 2.68 GB/s for 2 MB
 blocks, 1.56 with 32 MiB epochs, and 0.69 for blocks of about 2 KB.
 
 **Roofline.** On that core the `blake3` crate's assembly hashes 16 chunks at once at 8.7 GB/s, and a single chunk at 0.60:

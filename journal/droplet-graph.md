@@ -26,7 +26,7 @@ p99 (100 orders of one epoch), which is about what a random symbol gave in the d
 **Repair droplets** carry their anchor symbol and degree class in the slot number, so a minter covers a chosen
 symbol without searching for an id, and peers need only the id.
 
-**Against the textbook collector** (`cargo run --release -p cistern-textbook-collector`; 32 MiB epoch, whose
+**Against the textbook collector** (`cargo run --release -p cistern-textbook-collector --example textbook-collector`; 32 MiB epoch, whose
 proofs and padding are 3.2%; 100 trials; p50 / p99):
 
 | Collector | Liars | Downloaded / body bytes | Peers met |

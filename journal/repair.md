@@ -11,7 +11,7 @@ The first design rebuilt an epoch to mint from it, 8 epochs for each audit. It r
 epochs. At 14 TB it gains nothing, and no rate that a home link has would change that. But a sparse droplet needs only
 its own neighbors, and a partial peel fetches those for a few droplets each.
 
-`cargo run --release -p cistern-repair-classes` lets 240 honest nodes leave at 5% a day, on 20 graphs. They repair
+`cargo run --release -p cistern-repair-classes --example repair-classes` lets 240 honest nodes leave at 5% a day, on 20 graphs. They repair
 with the product's probability, anchors and planner. It has no packets and no liars. Figures are median/maximum.
 
 | Design | Mbit/s | Droplets fetched, 200 nodes | Nodes to peel, 14 TB | To full rank, 14 TB | To full rank, 1 GB |

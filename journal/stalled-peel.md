@@ -7,7 +7,7 @@ which cannot be verified one at a time. Peeling alone rebuilt 0 of 20 epochs und
 **Method.** `experiments/stalled-peel` runs the real decoder on 1,024 symbols of 256 bytes:
 
 ```sh
-cargo run --release -p cistern-stalled-peel -- combinations --seed-count 100
+cargo run --release -p cistern-stalled-peel --example stalled-peel -- combinations --seed-count 100
 ```
 
 - *Selection.* `StoppingSet`: a local search for the honest set that peels least, which leaves hundreds of

@@ -55,7 +55,7 @@ impl NodeRunner {
             _ = signals.receive() => return Ok(None),
         };
         let handle = node.get_handle();
-        tracing::info!(listen = %handle.get_listen_address(), api = %api_listener.local_addr()?, "node started");
+        tracing::info!(listen = %handle.get_listen_address(), api = %api_listener.local_addr()?, version = %cistern_node::VERSION, "node started");
 
         let mut stopped = std::pin::pin!(node.wait());
         let result = tokio::select! {

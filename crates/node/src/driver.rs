@@ -317,6 +317,7 @@ impl Driver {
             Command::LoadBodyInfo(height, reply) => {
                 self.node.executor.load_body_info(height, move |result| _ = reply.send(result));
             }
+            Command::ReadHeader(height, reply) => self.node.executor.read_header(height, reply),
             Command::SubmitManifest(submission, reply) => {
                 self.node.executor.submit_manifest(submission, move |result| _ = reply.send(result));
             }
@@ -370,6 +371,7 @@ impl Driver {
     fn get_status(&self) -> NodeStatus {
         let counters = self.node.transport.get_counters();
         NodeStatus {
+            version: crate::VERSION.to_owned(),
             // The process may have been paused since the batch started.
             protocol: self.node.protocol.get_status(read_clocks(self.node.clock_offset_ms)),
             stored_bytes: self.node.store.get_stored_bytes(),

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use cistern_ledger::Genesis;
+use cistern_ledger::{Genesis, Header};
 use cistern_protocol::coverage::{CoverageReport, CoverageSnapshot};
 use cistern_protocol::{DrainStatus, LocalError, Status, StreamId};
 use cistern_store::{PendingCalls, Store};
@@ -25,6 +25,9 @@ use crate::single_read::{ReadLimits, open_read};
 /// The state of a node at one instant.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeStatus {
+    /// The release that the node runs. It is empty in the status of a release before 0.3.0.
+    #[serde(default)]
+    pub version: String,
     /// Readiness, heights and peers.
     #[serde(flatten)]
     pub protocol: Status,
@@ -81,6 +84,7 @@ pub(crate) enum Command {
     RequestAudit(Option<u64>, oneshot::Sender<()>),
     SubmitBlocks(Box<dyn RecordSource>, oneshot::Sender<Result<u64, SubmitError>>),
     LoadBodyInfo(u64, oneshot::Sender<Result<BodyInfo, StreamError>>),
+    ReadHeader(u64, oneshot::Sender<Result<Header, StreamError>>),
     SubmitManifest(ManifestSubmission, oneshot::Sender<Result<bool, SubmitManifestError>>),
     GetManifestProgress(u64, oneshot::Sender<ManifestProgress>),
     ReadProofPrefix(u64, SpooledTempFile, oneshot::Sender<Result<ProofPrefix, LocalError>>),
@@ -143,6 +147,11 @@ impl NodeHandle {
     /// again, until the network proves again that it has saved them.
     pub async fn submit_blocks(&self, records: Bytes) -> Result<u64, SubmitError> {
         self.submit_source(Box::new(Cursor::new(records))).await
+    }
+
+    /// Returns the certified header of `height`. It needs no peer, since a node keeps all headers.
+    pub async fn read_header(&self, height: u64) -> Result<Header, StreamError> {
+        self.call_driver(|reply| Command::ReadHeader(height, reply)).await?
     }
 
     pub(crate) async fn load_body_info(&self, height: u64) -> Result<BodyInfo, StreamError> {

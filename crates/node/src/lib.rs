@@ -42,6 +42,9 @@ pub use machine_memory::MachineMemory;
 pub use node::{Node, NodeError};
 pub use signer::ManifestSigner;
 
+/// The release of this library.
+pub const VERSION: &str = env!("CARGO_PKG_VERSION");
+
 /// What this workspace's commands, test network, benchmarks and tests need. It may change in any release.
 #[doc(hidden)]
 pub mod internal {

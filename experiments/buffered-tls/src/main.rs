@@ -2,7 +2,7 @@
 //!
 //! It lost to the node's own record layer (journal/transport.md).
 //!
-//! `cargo run --release -p buffered-tls -- [READ_BUFFER_BYTES]`; the default of 1 leaves reads to rustls.
+//! `cargo run --release -p buffered-tls --example buffered-tls -- [READ_BUFFER_BYTES]`; the default of 1 leaves reads to rustls.
 
 use std::collections::VecDeque;
 use std::io;

@@ -1,4 +1,4 @@
-//! Measures real node processes on the header chain of a 14 TB ledger: `cistern-long-chain PATH_OF_CISTERN`.
+//! Measures real node processes on the header chain of a 14 TB ledger: `long-chain PATH_OF_CISTERN`.
 //!
 //! The chain has no bodies. For the idle measurement each epoch gets a slice file of 16-byte droplets, so the
 //! node's indexes have their real size and the scrub reads less than it would.
@@ -104,7 +104,7 @@ fn measure_idle_node(binary: &Path, directory: &Path) -> Result<()> {
 }
 
 fn main() -> Result<()> {
-    let binary = std::env::args_os().nth(1).context("usage: cistern-long-chain PATH_OF_CISTERN")?;
+    let binary = std::env::args_os().nth(1).context("usage: long-chain PATH_OF_CISTERN")?;
     let (binary, directory) = (PathBuf::from(binary).canonicalize()?, tempfile::tempdir()?);
     let genesis = store_headers(directory.path(), "server")?;
     measure_header_sync(&binary, directory.path())?;

@@ -89,6 +89,7 @@ fn format_status(node: &NodeStatus) -> String {
         ("listening on", format!("{}, {}", node.listen_address, format_reachability(peering))),
         ("node key", peering.node_key.clone()),
     ]);
+    rows.extend((!node.version.is_empty()).then(|| ("version", node.version.clone())));
     let latest_bans = peering.banned_peers.iter().rev().take(MAX_LISTED_BAN_COUNT);
     rows.extend(latest_bans.map(|peer| ("banned", format!("{}: {}", peer.address, peer.reason))));
     rows.iter().map(|(label, value)| format!("{label:<20}{}\n", escape_control_characters(value))).collect()

@@ -109,6 +109,37 @@ fn reads_return_the_requested_heights() {
 }
 
 #[test]
+fn header_is_served_as_json() {
+    let workspace = Workspace::new(30);
+    let node = start_node(&workspace);
+    assert_error(node.get_json("/v1/headers/0"), 503, "not ready");
+    node.post_blocks(workspace.chain.encode_records(0..30));
+    let header = workspace.chain.get_header(29);
+    let expected = json!({
+        "height": 29,
+        "id": header.id.to_string(),
+        "parent_id": workspace.chain.get_header(28).id.to_string(),
+        "timestamp_ms": header.timestamp_ms,
+        "body_bytes": 65536,
+        "compact_header": hex::encode(&header.compact),
+    });
+    assert_eq!(node.get_json("/v1/headers/29"), (200, expected));
+    assert_error(node.get_json("/v1/headers/30"), 404, "above the known tip");
+    assert_error(node.get_json(&format!("/v1/headers/{}", u64::MAX)), 404, "above the known tip");
+    assert_error(node.get_json("/v1/headers/-1"), 400, "-1");
+}
+
+#[test]
+fn status_metrics_and_log_have_the_version() {
+    let workspace = Workspace::new(0);
+    let (node, version) = (start_node(&workspace), env!("CARGO_PKG_VERSION"));
+    assert_eq!(node.get_status()["version"], version);
+    let metrics = String::from_utf8(node.get_bytes("/metrics")).unwrap();
+    assert!(metrics.contains(&format!("cistern_build_info{{version=\"{version}\"}} 1")), "{metrics}");
+    assert!(node.read_log().contains(&format!("version={version}")));
+}
+
+#[test]
 fn following_stream_waits_for_new_blocks_and_is_aborted_by_a_shutdown() {
     let workspace = Workspace::new(30);
     let mut node = start_node(&workspace);

@@ -6,6 +6,7 @@ use axum::response::IntoResponse;
 use prometheus_client::encoding::{EncodeGaugeValue, EncodeMetric, MetricEncoder};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 
 use super::error::ApiError;
@@ -73,6 +74,7 @@ fn create_registry(node: &NodeStatus) -> Registry {
         ("verified_bytes", "Bytes that passed verification", status.verified_bytes),
     ];
     let mut registry = Registry::with_prefix("cistern");
+    registry.register("build", "The release that the node runs", Info::new([("version", crate::VERSION)]));
     for (name, help, value) in gauges {
         registry.register(name, help, OptionalGauge(value));
     }

@@ -7,6 +7,7 @@ mod coverage;
 mod drain;
 mod error;
 mod guard;
+mod headers;
 mod manifests;
 mod metrics;
 mod proof;
@@ -107,6 +108,7 @@ fn create_router(node: NodeHandle, max_request_bytes: u64) -> Router {
         .route("/v1/blocks", get(read::stream_blocks).post(submit::submit_blocks))
         .route("/v1/blocks/{height}", get(read::get_block))
         .route("/v1/blocks/{height}/proof", get(proof::get_proof))
+        .route("/v1/headers/{height}", get(headers::get_header))
         .route("/v1/manifests", get(manifests::get_progress).post(manifests::submit_manifest))
         .fallback(async |uri: Uri| {
             ApiError::new(

@@ -40,7 +40,10 @@ pub(super) struct StreamQuery {
 }
 
 /// Only a ready node declares a block absent. Any other may be catching up on a replaced or outdated disk.
-async fn convert_error<T>(node: &NodeHandle, result: Result<T, StreamError>) -> Result<T, ApiError> {
+pub(super) async fn convert_error<T>(
+    node: &NodeHandle,
+    result: Result<T, StreamError>,
+) -> Result<T, ApiError> {
     let error = match result {
         Ok(value) => return Ok(value),
         Err(error) => error,

@@ -27,6 +27,7 @@ mod decoding;
 mod delivery;
 mod dispatch;
 mod drain;
+mod header_read;
 pub(crate) mod layout;
 mod maintenance;
 mod manifest_keys;

@@ -8,7 +8,8 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use cistern_ledger::reference::ChainBuilder;
 use cistern_ledger::{
-    CertificateSchedule, ChainParameters, CodingParameters, Genesis, Record, ScheduleRange, write_record,
+    CertificateSchedule, ChainParameters, CodingParameters, Genesis, Header, Record, ScheduleRange,
+    write_record,
 };
 use tempfile::TempDir;
 
@@ -74,6 +75,10 @@ impl TestChain {
     /// Returns the text of each validator's key file.
     pub fn list_key_files(&self) -> Vec<String> {
         self.builder.get_keys().iter().map(|key| format!("{}\n", hex::encode(key.get_secret()))).collect()
+    }
+
+    pub fn get_header(&self, height: u64) -> &Header {
+        &self.records[height as usize].header
     }
 
     pub fn encode_records(&self, heights: Range<u64>) -> Vec<u8> {

@@ -66,6 +66,7 @@ fn check_response(method: &str, target: &str, response: Response<Body>) -> Respo
     let path = match path.strip_prefix("/v1/blocks/") {
         Some(suffix) if suffix.ends_with("/proof") => "/v1/blocks/{height}/proof",
         Some(_) => "/v1/blocks/{height}",
+        None if path.starts_with("/v1/headers/") => "/v1/headers/{height}",
         None => path,
     };
     let (parts, mut body) = response.into_parts();

@@ -135,7 +135,7 @@ function showState(state, headline, reason, warnings) {
 
 /** @param {Status} status */
 function renderReadiness(status) {
-  setText("identity", `node ${status.node_key.slice(0, 12)} on ${status.listen_address}`);
+  setText("identity", `node ${status.node_key.slice(0, 12)} on ${status.listen_address}, version ${status.version}`);
   const [reason, warnings] = [status.not_ready_reason ?? "Within 20 blocks of the tip.", listWarnings(status)];
   if (!status.ready) showState("not-ready", "Not ready", reason, warnings);
   else if (status.local_error) showState("fault", "Ready, with a fault", reason, warnings);

@@ -1,6 +1,7 @@
 // The response fields that status.js reads. ../openapi.json defines and describes them.
 
 export interface Status {
+  version: string;
   ready: boolean;
   not_ready_reason: string | null;
   header_height: number | null;
