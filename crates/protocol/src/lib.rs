@@ -8,7 +8,7 @@
 //! | `durability` | Challenges, audits, repair, retention and pruning |
 //! | `sync` | Headers, relay, announcements, needed epochs and readiness |
 //! | `history` | Rebuild, reads, streams, slices, manifests and certificates |
-//! | `state` | Settings, and the state that the layers above share |
+//! | `state` | Settings, the node's own state, and the fetcher. A function takes only the parts that it uses. |
 //! | `serve` | The serving policy |
 //! | `fetch` | The fetch engine |
 //! | `peers` | Address book, dialing, bans and reachability |

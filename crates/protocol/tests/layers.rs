@@ -59,7 +59,7 @@ fn upward_and_hidden_imports_are_violations() {
         ("fetch/peer.rs", "use crate::wire::ids::Now;", false),
         ("fetch/peer.rs", "use super::speed::Speed;", false),
         ("fetch/peer.rs", "/// See [`crate::Protocol`].", false),
-        ("fetch/peer.rs", "use crate::state::context::Context;", true),
+        ("fetch/peer.rs", "use crate::state::node::NodeState;", true),
         ("fetch/peer.rs", "use crate::{state, wire};", true),
         ("fetch/peer.rs", "fn poll(config: &crate::Config) {}", true),
         ("fetch/peer.rs", "use super::super::state;", true),

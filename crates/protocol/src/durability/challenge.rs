@@ -14,13 +14,16 @@ use rand::seq::IteratorRandom;
 use super::coverage::get_checked_holder_count;
 use crate::fetch::{Need, PendingRequest, Priority, Requester};
 use crate::history::rebuild::Rebuild;
+use crate::peers::Peering;
 use crate::saved_rule::{Holder, Tally, Verdict};
 use crate::state::blame::blame_false_droplet;
-use crate::state::context::Context;
+use crate::state::fetcher::Fetcher;
 use crate::state::holders::{
     VerifiedHolders, describe_claim, is_dialable, is_limited_by_subnet_cap, is_permanent, list_holders,
     record_holders,
 };
+use crate::state::node::NodeState;
+use crate::wire::event::Actions;
 use crate::wire::ids::{ConnectionId, PeerKey};
 use crate::wire::job::{BlockOrigin, Job, LocalError, Sample};
 use crate::wire::message::Request;
@@ -105,59 +108,73 @@ impl Saver {
         (self.archived_epoch, self.challenge, self.poll_at) = (Some(epoch), None, Duration::ZERO);
     }
 
-    pub(crate) fn get_progress(&self, context: &Context) -> ChallengeProgress {
-        let epoch = self.find_unsaved_epoch(context);
-        let tally = epoch.map(|epoch| self.count_holders(context, epoch)).unwrap_or_default();
+    pub(crate) fn get_progress(
+        &self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
+    ) -> ChallengeProgress {
+        let epoch = self.find_unsaved_epoch(node);
+        let tally = epoch.map(|epoch| self.count_holders(node, peering, fetcher, epoch)).unwrap_or_default();
         ChallengeProgress {
             claimed_slice_count: tally.claimed_count,
             confirmed_slice_count: tally.verified_count,
-            required_slice_count: tally.get_required_count(&context.config.coding),
+            required_slice_count: tally.get_required_count(&node.config.coding),
             is_limited_by_subnet_cap: self.is_limited_by_subnet_cap,
         }
     }
 
-    fn count_holders(&self, context: &Context, epoch: u64) -> Tally {
+    fn count_holders(&self, node: &NodeState, peering: &Peering, fetcher: &Fetcher, epoch: u64) -> Tally {
         let no_holders = VerifiedHolders::new();
         let confirmed = self
             .challenge
             .as_ref()
             .filter(|challenge| challenge.epoch == epoch)
             .map_or(&no_holders, |challenge| &challenge.confirmed);
-        context.config.get_saved_rule().count_holders(&list_holders(context, epoch, confirmed))
+        node.config.get_saved_rule().count_holders(&list_holders(node, peering, fetcher, epoch, confirmed))
     }
 
     /// The raw epochs whose slice is stored and that have no proof.
-    fn iter_unsaved_epochs(context: &Context) -> impl Iterator<Item = u64> {
+    fn iter_unsaved_epochs(node: &NodeState) -> impl Iterator<Item = u64> {
         // No deletion follows the proof of an archived epoch, so one is enough.
-        let is_settled = |epoch| {
-            context.local.get_inventory().archived_epochs.contains(&epoch) && context.local.is_saved(epoch)
-        };
-        (context.local.get_complete_raw_epochs().iter().cloned().flatten())
+        let is_settled =
+            |epoch| node.local.get_inventory().archived_epochs.contains(&epoch) && node.local.is_saved(epoch);
+        (node.local.get_complete_raw_epochs().iter().cloned().flatten())
             .filter(move |&epoch| !is_settled(epoch))
-            .filter(|&epoch| context.local.has_slice(epoch) && context.get_proof(epoch).is_none())
+            .filter(|&epoch| node.local.has_slice(epoch) && node.get_proof(epoch).is_none())
     }
 
     /// The epoch for which holders are needed, if any.
-    pub(crate) fn find_unsaved_epoch(&self, context: &Context) -> Option<u64> {
-        let find_next = || Self::iter_unsaved_epochs(context).find(|&epoch| epoch >= self.next_epoch);
+    pub(crate) fn find_unsaved_epoch(&self, node: &NodeState) -> Option<u64> {
+        let find_next = || Self::iter_unsaved_epochs(node).find(|&epoch| epoch >= self.next_epoch);
         (self.challenge.as_ref().map(|challenge| challenge.epoch))
             .or(self.archived_epoch)
             .or(self.decoded_epoch.map(|decoded| decoded.epoch))
             .or_else(find_next)
-            .or_else(|| Self::iter_unsaved_epochs(context).next())
+            .or_else(|| Self::iter_unsaved_epochs(node).next())
     }
 
     /// Challenges the holders of a partly raw epoch while its decoder is open, so that a saved one never reaches the
     /// disk. Returns the epoch if it must be stored raw, since no proof is in sight.
-    pub(crate) fn review_decoded_epoch(&mut self, context: &Context, rebuild: &Rebuild) -> Option<u64> {
-        let (now, epoch) = (context.get_time(), rebuild.find_unproven_partial_epoch(context));
+    pub(crate) fn review_decoded_epoch(
+        &mut self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
+        rebuild: &Rebuild,
+    ) -> Option<u64> {
+        let (now, epoch) = (node.get_time(), rebuild.find_unproven_partial_epoch(node));
         if let Some(closed) = self.decoded_epoch.take_if(|decoded| Some(decoded.epoch) != epoch)
-            && !context.local.has_all_bodies(closed.epoch)
+            && !node.local.has_all_bodies(closed.epoch)
         {
             self.challenge.take_if(|challenge| challenge.epoch == closed.epoch);
         }
         let epoch = epoch?;
-        let tally = if now >= self.poll_at { self.count_holders(context, epoch) } else { Tally::default() };
+        let tally = if now >= self.poll_at {
+            self.count_holders(node, peering, fetcher, epoch)
+        } else {
+            Tally::default()
+        };
         let decoded = (self.decoded_epoch).get_or_insert(DecodedEpoch {
             epoch,
             started_at: now,
@@ -167,86 +184,108 @@ impl Saver {
         if tally.claimed_count + tally.verified_count > decoded.evidence_count {
             (decoded.evidence_count, decoded.progress_at) = (tally.claimed_count + tally.verified_count, now);
         }
-        let coding = &context.config.coding;
+        let coding = &node.config.coding;
         let latency_s =
-            context.peers.typical.get_latency_s(coding.epoch_bytes / u64::from(coding.symbol_count));
+            fetcher.peers.typical.get_latency_s(coding.epoch_bytes / u64::from(coding.symbol_count));
         let stall_timeout =
             DECODED_STALL_TIMEOUT + Duration::from_secs_f64(DECODED_STALL_LATENCY_COUNT * latency_s);
         let is_stalled = now > decoded.progress_at + stall_timeout && !self.is_job_running;
         (is_stalled || now > decoded.started_at + CHALLENGE_TIMEOUT).then_some(epoch)
     }
 
-    pub(crate) fn handle_response(&mut self, context: &Context, pending: &PendingRequest, payload: Buffer) {
+    pub(crate) fn handle_response(
+        &mut self,
+        peering: &Peering,
+        fetcher: &Fetcher,
+        pending: &PendingRequest,
+        payload: Buffer,
+    ) {
         let source = pending.connection;
         // A response to an earlier challenge is no sample of this one.
         if let Request::DropletRange { droplet, ref range, .. } = pending.request
-            && let Some((challenge, peer)) = self.challenge.as_mut().zip(context.peers.get(source))
+            && let Some((challenge, peer)) = self.challenge.as_mut().zip(fetcher.peers.get(source))
             && challenge.requests.get(&droplet.slice) == Some(&pending.request)
             && let Entry::Vacant(entry) = challenge.responders.entry(source)
         {
-            entry.insert((peer.info.key, Holder { slice: droplet.slice, ..describe_claim(context, peer) }));
+            entry.insert((peer.info.key, Holder { slice: droplet.slice, ..describe_claim(peering, peer) }));
             challenge.samples.push(Sample { source, droplet, range: range.clone(), payload });
         }
     }
 
-    pub(crate) fn handle_symbol_size(&mut self, context: &mut Context, result: Result<u64, LocalError>) {
-        if let Some((challenge, symbol_bytes)) = self.end_job(context, result) {
+    pub(crate) fn handle_symbol_size(
+        &mut self,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        result: Result<u64, LocalError>,
+    ) {
+        if let Some((challenge, symbol_bytes)) = self.end_job(node, fetcher, result) {
             challenge.symbol_bytes = Some(symbol_bytes);
         }
     }
 
     pub(crate) fn handle_checked(
         &mut self,
-        context: &mut Context,
+        node: &mut NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         result: Result<Vec<(ConnectionId, bool)>, LocalError>,
     ) {
-        let Some((challenge, verdicts)) = self.end_job(context, result) else { return };
+        let Some((challenge, verdicts)) = self.end_job(node, fetcher, result) else { return };
         for (source, is_correct) in verdicts {
             if is_correct {
                 challenge.confirmed.extend(challenge.responders.get(&source).copied());
             } else {
                 let reason = format!("sent a false droplet sample (epoch {})", challenge.epoch);
-                blame_false_droplet(context, (source, challenge.epoch), None, reason);
+                blame_false_droplet(node, peering, fetcher, actions, (source, challenge.epoch), None, reason);
             }
         }
-        if record_holders(context, challenge.epoch, &challenge.confirmed) {
+        if record_holders(node, peering, fetcher, actions, challenge.epoch, &challenge.confirmed) {
             self.challenge = None;
-            self.poll_at = context.get_time() + POLL_INTERVAL;
+            self.poll_at = node.get_time() + POLL_INTERVAL;
         }
     }
 
     fn end_job<T>(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
         result: Result<T, LocalError>,
     ) -> Option<(&mut Challenge, T)> {
         self.is_job_running = false;
-        self.poll_at = context.get_time();
+        self.poll_at = node.get_time();
         match result {
             Ok(value) => Some((self.challenge.as_mut()?, value)),
             Err(error) => {
                 // An epoch that was found saved meanwhile may have been pruned under the job.
-                if self.challenge.take().is_some_and(|challenge| context.get_proof(challenge.epoch).is_none())
-                {
-                    self.poll_at = context.record_local_error(error);
+                if self.challenge.take().is_some_and(|challenge| node.get_proof(challenge.epoch).is_none()) {
+                    self.poll_at = fetcher.record_local_error(node, error);
                 }
                 None
             }
         }
     }
 
-    pub(crate) fn poll(&mut self, context: &mut Context) {
-        let now = context.get_time();
+    pub(crate) fn poll(
+        &mut self,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+    ) {
+        let now = node.get_time();
         if now < self.poll_at || self.is_job_running {
             return;
         }
         self.poll_at = now + POLL_INTERVAL;
         self.challenge.take_if(|challenge| {
-            now > challenge.started_at + CHALLENGE_TIMEOUT || context.get_proof(challenge.epoch).is_some()
+            now > challenge.started_at + CHALLENGE_TIMEOUT || node.get_proof(challenge.epoch).is_some()
         });
-        let Some(challenge) = &mut self.challenge else { return self.start_challenge(context) };
-        challenge.request_samples(context);
-        let is_batch_due = context.requests.iter_claims(Requester::Saving).next().is_none()
+        let Some(challenge) = &mut self.challenge else {
+            return self.start_challenge(node, peering, fetcher, actions);
+        };
+        challenge.request_samples(node, peering, fetcher, actions);
+        let is_batch_due = fetcher.requests.iter_claims(Requester::Saving).next().is_none()
             || now >= challenge.checked_at + SAMPLE_BATCH_DELAY;
         if is_batch_due && !challenge.samples.is_empty() {
             challenge.checked_at = now;
@@ -255,112 +294,135 @@ impl Saver {
             let epoch = challenge.epoch;
             let is_decoded = self.decoded_epoch.is_some_and(|decoded| decoded.epoch == epoch);
             let origin = if is_decoded { BlockOrigin::Decoder(epoch) } else { BlockOrigin::Raw };
-            context.actions.run_job(Job::CheckSamples { epoch, origin, samples });
+            actions.run_job(Job::CheckSamples { epoch, origin, samples });
         } else if now >= challenge.started_at + CHALLENGE_TIMEOUT / 3 {
-            replace_uncounted_holders(context, challenge.epoch);
+            replace_uncounted_holders(node, peering, fetcher, actions, challenge.epoch);
         }
     }
 
     /// Starts a challenge if enough peers claim the next epoch. A small network thus sends no samples.
-    fn start_challenge(&mut self, context: &mut Context) {
+    fn start_challenge(
+        &mut self,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+    ) {
         self.is_limited_by_subnet_cap = false;
-        let Some(epoch) = self.find_unsaved_epoch(context) else { return };
+        let Some(epoch) = self.find_unsaved_epoch(node) else { return };
         self.next_epoch = epoch + 1;
-        let tally = self.count_holders(context, epoch);
-        if tally.get_verdict(&context.config.coding) == Verdict::NotSaved {
-            self.is_limited_by_subnet_cap = (has_all_connections(context)
-                || context.peering.iter_undialed_records().next().is_none())
-                && is_limited_by_subnet_cap(context, epoch);
+        let tally = self.count_holders(node, peering, fetcher, epoch);
+        if tally.get_verdict(&node.config.coding) == Verdict::NotSaved {
+            self.is_limited_by_subnet_cap = (has_all_connections(node, peering)
+                || peering.iter_undialed_records().next().is_none())
+                && is_limited_by_subnet_cap(node, peering, fetcher, epoch);
             if tally.excess_count > 0 {
-                context.peering.dial_unconfirmed_holders(context.now, epoch);
-                if context.peering.has_untried_address() {
-                    return replace_random_holders(context);
+                peering.dial_unconfirmed_holders(node.now, epoch);
+                if peering.has_untried_address() {
+                    return replace_random_holders(node, peering, fetcher, actions);
                 }
             }
-            return replace_uncounted_holders(context, epoch);
+            return replace_uncounted_holders(node, peering, fetcher, actions, epoch);
         }
         self.is_job_running = true;
-        context.actions.run_job(Job::LoadSymbolSize(epoch));
+        actions.run_job(Job::LoadSymbolSize(epoch));
         self.challenge = Some(Challenge {
             epoch,
-            started_at: context.get_time(),
+            started_at: node.get_time(),
             symbol_bytes: None,
             responders: BTreeMap::new(),
             requests: BTreeMap::new(),
             samples: Vec::new(),
-            checked_at: context.get_time(),
+            checked_at: node.get_time(),
             confirmed: VerifiedHolders::new(),
         });
     }
 }
 
-fn has_all_connections(context: &Context) -> bool {
-    context.peering.get_outbound_count() >= get_checked_holder_count(&context.config.coding)
+fn has_all_connections(node: &NodeState, peering: &Peering) -> bool {
+    peering.get_outbound_count() >= get_checked_holder_count(&node.config.coding)
 }
 
 /// Makes room for further holders if the connections are full, so that liars with one slice id, or with many keys in
 /// one address group, cannot prevent pruning.
-fn replace_uncounted_holders(context: &mut Context, epoch: u64) {
-    if !has_all_connections(context) {
+fn replace_uncounted_holders(
+    node: &NodeState,
+    peering: &mut Peering,
+    fetcher: &Fetcher,
+    actions: &mut Actions,
+    epoch: u64,
+) {
+    if !has_all_connections(node, peering) {
         return;
     }
-    let (mut slices, mut quota) = (BTreeSet::new(), Quota::new(context.config.max_holders_per_subnet));
+    let (mut slices, mut quota) = (BTreeSet::new(), Quota::new(node.config.max_holders_per_subnet));
     let mut add_holder = |slice, ip| !slices.contains(&slice) && quota.admit_peer(ip) && slices.insert(slice);
-    let uncounted = context.peers.iter().filter(|(_, peer)| {
+    let uncounted = fetcher.peers.iter().filter(|(_, peer)| {
         peer.info.is_outbound
             && peer.has_durable_slice(epoch)
             && !add_holder(peer.announcement.slice, peer.info.address.ip())
     });
     let connections = Vec::from_iter(uncounted.map(|(connection, _)| connection));
-    if context.peering.iter_undialed_records().any(|record| add_holder(record.slice, record.address.ip())) {
+    if peering.iter_undialed_records().any(|record| add_holder(record.slice, record.address.ip())) {
         for connection in connections.into_iter().take(MAX_REPLACED_COUNT) {
             let reason = "duplicates the slice or the subnet of another holder";
-            context.peering.drop_peer(context.now, connection, reason, &mut context.actions);
+            peering.drop_peer(node.now, connection, reason, actions);
         }
     }
 }
 
 /// Makes room for peers that the node has never reached. Only a larger sample can show that the network tolerates
 /// the duplicates that the node has met.
-fn replace_random_holders(context: &mut Context) {
-    if !has_all_connections(context) {
+fn replace_random_holders(
+    node: &NodeState,
+    peering: &mut Peering,
+    fetcher: &mut Fetcher,
+    actions: &mut Actions,
+) {
+    if !has_all_connections(node, peering) {
         return;
     }
-    let outbound = context.peers.iter().filter(|(_, peer)| peer.info.is_outbound && peer.is_idle());
-    for connection in outbound.map(|(connection, _)| connection).sample(&mut context.rng, MAX_REPLACED_COUNT)
+    let outbound = fetcher.peers.iter().filter(|(_, peer)| peer.info.is_outbound && peer.is_idle());
+    for connection in outbound.map(|(connection, _)| connection).sample(&mut fetcher.rng, MAX_REPLACED_COUNT)
     {
         let reason = "makes room for a holder that was never dialed";
-        context.peering.drop_peer(context.now, connection, reason, &mut context.actions);
+        peering.drop_peer(node.now, connection, reason, actions);
     }
 }
 
 impl Challenge {
-    fn request_samples(&mut self, context: &mut Context) {
+    fn request_samples(
+        &mut self,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+    ) {
         let Some(symbol_bytes) = self.symbol_bytes else { return };
         let (epoch, sample_bytes) = (self.epoch, SAMPLE_BYTES.min(symbol_bytes));
-        let claimants: Vec<_> = (context.peers.iter())
+        let claimants: Vec<_> = (fetcher.peers.iter())
             .filter(|(source, peer)| {
                 peer.has_durable_slice(epoch)
-                    && is_permanent(context, peer)
+                    && is_permanent(peering, peer)
                     && !self.responders.contains_key(source)
                     && !self.confirmed.contains_key(&peer.info.key)
             })
             .map(|(source, peer)| {
-                (source, peer.info.key, peer.announcement.slice, is_dialable(context, peer))
+                (source, peer.info.key, peer.announcement.slice, is_dialable(peering, peer))
             })
             .collect();
         for (source, key, slice, is_dialable) in claimants {
             if !is_dialable {
-                context.peering.request_dial(context.now, key);
+                peering.request_dial(node.now, key);
                 continue;
             }
             let request = self.requests.entry(slice).or_insert_with(|| {
-                let droplet = DropletId { slice, slot: context.rng.random_range(0..SLICE_DROPLET_COUNT) };
-                let start = context.rng.random_range(0..=symbol_bytes - sample_bytes);
+                let droplet = DropletId { slice, slot: fetcher.rng.random_range(0..SLICE_DROPLET_COUNT) };
+                let start = fetcher.rng.random_range(0..=symbol_bytes - sample_bytes);
                 Request::DropletRange { epoch, droplet, range: start..start + sample_bytes }
             });
             let need = Need::new(Requester::Saving, Priority::Urgent, request.clone(), sample_bytes);
-            context.get_engine().fetch_from(need, source);
+            fetcher.get_engine(node, actions).fetch_from(need, source);
         }
     }
 }

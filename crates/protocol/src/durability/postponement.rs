@@ -9,7 +9,8 @@ use rangemap::RangeSet;
 use super::overlaps::{select_epochs, sum_overlaps};
 use crate::history::availability::{FetchState, UnavailableWatch, is_claimed};
 use crate::history::streams::Streams;
-use crate::state::context::Context;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 /// The delay of a retry doubles with each failure up to the maximum, which bounds the time that false claims waste.
@@ -49,29 +50,29 @@ impl Postponement {
     /// `deferred_epochs` are being copied, which takes no decoder.
     pub(crate) fn review_epochs(
         &mut self,
-        context: &Context,
+        node: &NodeState,
+        fetcher: &Fetcher,
         streams: &Streams,
         deferred_epochs: &RangeSet<u64>,
     ) {
-        let now = context.get_time();
+        let now = node.get_time();
         if now < self.review_at {
             return;
         }
         self.review_at = now + REVIEW_INTERVAL;
-        let needed_epochs = find_needed_epochs(context, streams, deferred_epochs);
+        let needed_epochs = find_needed_epochs(node, streams, deferred_epochs);
         self.unavailable_epochs = &self.unavailable_epochs & &needed_epochs;
         if self.failed_epoch.take_if(|epoch| !needed_epochs.contains(epoch)).is_some() {
             self.retry_delay = Duration::ZERO;
         }
-        let failed_epoch =
-            (self.watch.get_unavailable_height().map(|height| context.local.find_epoch(height)))
-                .filter(|epoch| needed_epochs.contains(epoch));
+        let failed_epoch = (self.watch.get_unavailable_height().map(|height| node.local.find_epoch(height)))
+            .filter(|epoch| needed_epochs.contains(epoch));
         if failed_epoch.is_none() && self.unavailable_epochs.is_empty() {
             self.next_epoch = needed_epochs.first().map(|epochs| epochs.start);
             return self.has_claimed_epoch = false;
         }
 
-        let claimed_epochs = &find_claimed_epochs(context, &needed_epochs) & &needed_epochs;
+        let claimed_epochs = &find_claimed_epochs(node, fetcher, &needed_epochs) & &needed_epochs;
         // A retry displaces the epoch in progress, which a slow link would then never complete.
         let is_interruptible =
             !self.has_claimed_epoch || self.next_epoch.is_none_or(|epoch| !needed_epochs.contains(&epoch));
@@ -92,24 +93,16 @@ impl Postponement {
             (find_next_epoch(&needed_epochs), find_next_epoch(&claimed_epochs).is_some());
     }
 
-    pub(crate) fn watch_next_epoch(
-        &mut self,
-        context: &Context,
-        get_fetch_state: impl Fn(&Context, u64) -> FetchState,
-    ) {
-        let height = self.next_epoch.and_then(|epoch| find_missing_height(context, epoch));
-        let state = height.map_or(FetchState::Idle, |height| get_fetch_state(context, height));
-        self.watch.update(context.get_time(), height.unwrap_or_default(), state);
+    pub(crate) fn watch_next_epoch(&mut self, node: &NodeState, get_fetch_state: impl Fn(u64) -> FetchState) {
+        let height = self.next_epoch.and_then(|epoch| find_missing_height(node, epoch));
+        let state = height.map_or(FetchState::Idle, get_fetch_state);
+        self.watch.update(node.get_time(), height.unwrap_or_default(), state);
     }
 }
 
 /// The epochs that the node must fetch whole for a missing or disputed slice, or next for its output.
-fn find_needed_epochs(
-    context: &Context,
-    streams: &Streams,
-    deferred_epochs: &RangeSet<u64>,
-) -> RangeSet<u64> {
-    let local = &context.local;
+fn find_needed_epochs(node: &NodeState, streams: &Streams, deferred_epochs: &RangeSet<u64>) -> RangeSet<u64> {
+    let local = &node.local;
     let mut epochs = RangeSet::from_iter(
         local.get_missing_slices().iter().flat_map(|epochs| deferred_epochs.gaps(epochs)),
     );
@@ -121,30 +114,30 @@ fn find_needed_epochs(
 }
 
 /// The epochs that a peer offers raw, or of which the peers claim as many droplets as there are symbols.
-fn find_claimed_epochs(context: &Context, needed_epochs: &RangeSet<u64>) -> RangeSet<u64> {
+fn find_claimed_epochs(node: &NodeState, fetcher: &Fetcher, needed_epochs: &RangeSet<u64>) -> RangeSet<u64> {
     let mut claims = BTreeMap::<SliceId, RangeSet<u64>>::new();
-    for (_, peer) in context.peers.iter() {
+    for (_, peer) in fetcher.peers.iter() {
         claims
             .entry(peer.announcement.slice)
             .or_default()
             .extend(peer.announcement.slice_epochs.iter().cloned());
     }
     let terms = claims.values().map(|epochs| (epochs, SLICE_DROPLET_COUNT));
-    let droplet_counts = sum_overlaps(terms, context.local.get_epoch_count());
-    let mut epochs =
-        select_epochs(&droplet_counts, |&count| count >= context.config.coding.symbol_count.into());
-    for (_, peer) in context.peers.iter().filter(|(_, peer)| !peer.is_suspect()) {
-        epochs.extend(context.local.iter_contained_epochs(&peer.announcement.raw_heights));
+    let droplet_counts = sum_overlaps(terms, node.local.get_epoch_count());
+    let mut epochs = select_epochs(&droplet_counts, |&count| count >= node.config.coding.symbol_count.into());
+    for (_, peer) in fetcher.peers.iter().filter(|(_, peer)| !peer.is_suspect()) {
+        epochs.extend(node.local.iter_contained_epochs(&peer.announcement.raw_heights));
     }
     // Repair droplets and parts of a raw epoch may also suffice.
-    let has_other_source =
-        |epoch: &u64| find_missing_height(context, *epoch).is_some_and(|height| is_claimed(context, height));
+    let has_other_source = |epoch: &u64| {
+        find_missing_height(node, *epoch).is_some_and(|height| is_claimed(node, fetcher, height))
+    };
     let first_epoch = needed_epochs.first().map(|epochs| epochs.start).filter(has_other_source);
     epochs.extend(first_epoch.map(|epoch| epoch..epoch + 1));
     epochs
 }
 
-fn find_missing_height(context: &Context, epoch: u64) -> Option<u64> {
-    let local = &context.local;
+fn find_missing_height(node: &NodeState, epoch: u64) -> Option<u64> {
+    let local = &node.local;
     local.get_inventory().raw_heights.gaps(&local.get_heights(epoch)).next().map(|heights| heights.start)
 }

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use crate::history::rebuild::Rebuild;
 use crate::history::streams::Streams;
-use crate::state::context::Context;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
+use crate::wire::event::Actions;
 use crate::wire::job::{Job, LocalError};
 
 /// Runs one job at a time, so that no epoch is pruned while it is being completed.
@@ -18,31 +20,38 @@ impl Pruner {
     /// Consumes the proof, so that it cannot delete bodies that are stored later.
     pub(crate) fn handle_pruned(
         &mut self,
-        context: &mut Context,
+        node: &mut NodeState,
+        fetcher: &mut Fetcher,
         epoch: u64,
         result: Result<(), LocalError>,
     ) {
-        context.proofs.remove(epoch);
-        self.handle_result(context, result);
+        node.proofs.remove(epoch);
+        self.handle_result(node, fetcher, result);
     }
 
     /// Takes the result of a [`Job::Prune`] or a [`Job::StoreDecodedBodies`].
-    pub(crate) fn handle_result(&mut self, context: &mut Context, result: Result<(), LocalError>) {
+    pub(crate) fn handle_result(
+        &mut self,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        result: Result<(), LocalError>,
+    ) {
         self.is_job_running = false;
         if let Err(error) = result {
-            self.retry_at = context.record_local_error(error);
+            self.retry_at = fetcher.record_local_error(node, error);
         }
     }
 
     /// `partial_epoch` is completed from its decoder: a part may be all that damage has left of the only raw copy.
     pub(crate) fn poll(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        actions: &mut Actions,
         rebuild: &Rebuild,
         streams: &Streams,
         partial_epoch: Option<u64>,
     ) {
-        let (now, local) = (context.get_time(), &context.local);
+        let (now, local) = (node.get_time(), &node.local);
         if self.is_job_running || now < self.retry_at {
             return;
         }
@@ -51,11 +60,11 @@ impl Pruner {
                 && local.has_slice(epoch)
                 && (rebuild.is_complete(epoch) || !streams.is_epoch_awaited(local, epoch))
         };
-        let mut prunable_epochs = context.proofs.iter_epochs().filter(is_prunable);
-        let proof = prunable_epochs.find_map(|epoch| context.get_proof(epoch));
+        let mut prunable_epochs = node.proofs.iter_epochs().filter(is_prunable);
+        let proof = prunable_epochs.find_map(|epoch| node.get_proof(epoch));
         if let Some(job) = proof.map(Job::Prune).or(partial_epoch.map(Job::StoreDecodedBodies)) {
             self.is_job_running = true;
-            context.actions.run_job(job);
+            actions.run_job(job);
         }
     }
 }

@@ -16,8 +16,10 @@ use crate::address::Subnet;
 use crate::fetch::Peer;
 use crate::history::availability::has_unknown_peer;
 use crate::peers::DRAIN_CAPABILITY;
-use crate::state::context::Context;
+use crate::peers::Peering;
+use crate::state::fetcher::Fetcher;
 use crate::state::holders::has_too_few_claims;
+use crate::state::node::NodeState;
 use crate::sync::raw_budget::{MAX_RETAINED_EPOCH_COUNT, has_lost_holders, has_too_few_holders};
 
 /// This many are drawn uniformly, which false offers cannot bias. The others are those with the fewest offers.
@@ -72,16 +74,15 @@ impl Retention {
     }
 
     /// The wholly raw epochs that are not marked saved, or have lost their holders since.
-    pub(crate) fn count_unsaved_epochs(&self, context: &Context) -> u64 {
-        let mut epochs = context.local.get_complete_raw_epochs().clone();
+    pub(crate) fn count_unsaved_epochs(&self, node: &NodeState) -> u64 {
+        let mut epochs = node.local.get_complete_raw_epochs().clone();
         // They take no space in the data directory.
-        context
-            .local
+        node.local
             .get_inventory()
             .archived_epochs
             .iter()
             .for_each(|archived| epochs.remove(archived.clone()));
-        let saved_epochs = context.local.get_inventory().saved_epochs.iter();
+        let saved_epochs = node.local.get_inventory().saved_epochs.iter();
         saved_epochs
             .flat_map(|saved| self.lost_raw_epochs.gaps(saved))
             .for_each(|saved| epochs.remove(saved));
@@ -94,7 +95,7 @@ impl Retention {
     }
 
     /// The epoch to fetch next. One that only a minority offers cannot delay the others.
-    pub(crate) fn find_next_epoch(&self, context: &Context) -> Option<u64> {
+    pub(crate) fn find_next_epoch(&self, node: &NodeState) -> Option<u64> {
         let first_epoch = self.first_epoch.unwrap_or_default();
         let iter_rotated = |epochs| {
             [first_epoch..u64::MAX, 0..first_epoch].into_iter().flat_map(move |part| {
@@ -104,13 +105,13 @@ impl Retention {
         };
         (iter_rotated(&self.majority_epochs).chain(self.epochs.iter().copied()))
             .chain(iter_rotated(&self.unsaved_epochs))
-            .find(|&epoch| !context.local.has_all_bodies(epoch))
+            .find(|&epoch| !node.local.has_all_bodies(epoch))
     }
 
     /// The raw epochs that a joiner must store before it is ready. Only a drain makes a departure safe.
-    pub(crate) fn count_awaited_epochs(&self, context: &Context) -> u64 {
+    pub(crate) fn count_awaited_epochs(&self, node: &NodeState) -> u64 {
         let runs = self.awaited_epochs.iter().filter(|_| !self.has_joined);
-        runs.flat_map(|epochs| context.local.get_complete_raw_epochs().gaps(epochs))
+        runs.flat_map(|epochs| node.local.get_complete_raw_epochs().gaps(epochs))
             .map(|gap| gap.end - gap.start)
             .sum()
     }
@@ -119,59 +120,74 @@ impl Retention {
     /// `output_heights` remain to be written, possibly to the same disk.
     pub(crate) fn review_epochs(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &mut Fetcher,
         audited_epoch_count: u64,
         output_heights: Option<Range<u64>>,
     ) {
         // A joiner can become ready within one interval of its first headers.
-        let epoch_count = context.local.get_epoch_count();
-        let spare_epoch_count = context.local.get_inventory().spare_epoch_count;
-        if context.get_time() < self.review_at
+        let epoch_count = node.local.get_epoch_count();
+        let spare_epoch_count = node.local.get_inventory().spare_epoch_count;
+        if node.get_time() < self.review_at
             && (self.has_joined || epoch_count == self.epoch_count)
             && spare_epoch_count == self.spare_epoch_count
         {
             return;
         }
         self.spare_epoch_count = spare_epoch_count;
-        (self.review_at, self.epoch_count) = (context.get_time() + REVIEW_INTERVAL, epoch_count);
-        let (local, inventory) = (&context.local, context.local.get_inventory());
+        (self.review_at, self.epoch_count) = (node.get_time() + REVIEW_INTERVAL, epoch_count);
+        let (local, inventory) = (&node.local, node.local.get_inventory());
         let mut unproven_epochs = inventory.slice_epochs.clone();
         unproven_epochs.extend(local.get_missing_slices());
         let excluded_epochs = inventory.saved_epochs.union(local.get_complete_raw_epochs());
         // One peer with an archive could else make the node download every epoch that it has not audited.
-        let estimated_epochs = context.proofs.estimated_epochs.iter().cloned();
+        let estimated_epochs = node.proofs.estimated_epochs.iter().cloned();
         excluded_epochs.chain(estimated_epochs).for_each(|epochs| unproven_epochs.remove(epochs));
         self.is_limited_by_disk = false;
-        self.restored_epochs = self.find_restored_epochs(context, &unproven_epochs);
-        self.lost_raw_epochs = find_lost_raw_epochs(context);
+        self.restored_epochs = self.find_restored_epochs(node, peering, fetcher, &unproven_epochs);
+        self.lost_raw_epochs = find_lost_raw_epochs(node, peering, fetcher);
         if unproven_epochs.is_empty() {
             self.clear_selection();
         } else {
-            let offers = collect_offers(context, |peer| !peer.info.is_introduced, |peer| !peer.is_suspect());
-            self.select_unsaved_epochs(context, &offers, &unproven_epochs, audited_epoch_count);
-            self.select_within_budget(context, &offers, unproven_epochs, audited_epoch_count);
+            let offers = collect_offers(fetcher, |peer| !peer.info.is_introduced, |peer| !peer.is_suspect());
+            self.select_unsaved_epochs(
+                node,
+                peering,
+                fetcher,
+                &offers,
+                &unproven_epochs,
+                audited_epoch_count,
+            );
+            self.select_within_budget(node, peering, fetcher, &offers, unproven_epochs, audited_epoch_count);
         }
         self.unsaved_epochs.extend(self.restored_epochs.iter().cloned());
-        self.limit_to_disk(context, output_heights.unwrap_or_default());
+        self.limit_to_disk(node, output_heights.unwrap_or_default());
     }
 
     /// The epochs outside `unproven_epochs` that a peer offers raw, and that all known peers can no longer rebuild.
     ///
     /// A mark or an estimate that an epoch is saved outlasts its holders, and must not keep restored bodies on one node.
     /// A leaving peer needs a new proof, so its epochs are selected once the known peers are too few for that.
-    fn find_restored_epochs(&self, context: &Context, unproven_epochs: &RangeSet<u64>) -> RangeSet<u64> {
-        let local = &context.local;
+    fn find_restored_epochs(
+        &self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
+        unproven_epochs: &RangeSet<u64>,
+    ) -> RangeSet<u64> {
+        let local = &node.local;
         // A fetch restarts discovery, which must not end the selection.
-        let candidates = if context.peering.has_finished_discovery() {
+        let candidates = if peering.has_finished_discovery() {
             &local.get_inventory().slice_epochs
         } else {
             &self.restored_epochs
         };
-        let select_offers = |is_leaving: bool, predicate: fn(&Context, u64) -> bool| {
-            let peers = context.peers.iter().filter(|&(connection, peer)| {
+        let select_offers = |is_leaving: bool, predicate: &dyn Fn(u64) -> bool| {
+            let peers = fetcher.peers.iter().filter(|&(connection, peer)| {
                 !peer.info.is_introduced
                     && !peer.is_suspect()
-                    && context.peering.has_capability(connection, DRAIN_CAPABILITY) == is_leaving
+                    && peering.has_capability(connection, DRAIN_CAPABILITY) == is_leaving
             });
             let offered_epochs =
                 peers.flat_map(|(_, peer)| local.iter_contained_epochs(&peer.announcement.raw_heights));
@@ -179,13 +195,14 @@ impl Retention {
             unproven_epochs
                 .union(local.get_complete_raw_epochs())
                 .for_each(|excluded| epochs.remove(excluded));
-            if epochs.is_empty() { epochs } else { filter_runs(context, &epochs, predicate) }
+            if epochs.is_empty() { epochs } else { filter_runs(node, fetcher, &epochs, predicate) }
         };
-        &select_offers(false, has_lost_holders) | &select_offers(true, has_too_few_holders)
+        &select_offers(false, &|epoch| has_lost_holders(node, peering, fetcher, epoch))
+            | &select_offers(true, &|epoch| has_too_few_holders(node, peering, fetcher, epoch))
     }
 
-    fn limit_to_disk(&mut self, context: &Context, output_heights: Range<u64>) {
-        let local = &context.local;
+    fn limit_to_disk(&mut self, node: &NodeState, output_heights: Range<u64>) {
+        let local = &node.local;
         let Some(spare_count) = self.spare_epoch_count else {
             return self.is_sequential = false;
         };
@@ -195,14 +212,14 @@ impl Retention {
         let unsaved_count: u64 = self.unsaved_epochs.iter().map(|epochs| epochs.end - epochs.start).sum();
         self.is_sequential = unsaved_count + budgeted_epochs.count() as u64 > spare_count;
         if spare_count == 0 {
-            self.is_limited_by_disk = self.find_next_epoch(context).is_some();
+            self.is_limited_by_disk = self.find_next_epoch(node).is_some();
             self.clear_selection();
         }
     }
 
     /// Records the progress of `awaited_epochs`, and returns whether there was none for `PROGRESS_TIMEOUT`.
-    fn has_timed_out(&mut self, context: &Context) -> bool {
-        let (now, local) = (context.get_time(), &context.local);
+    fn has_timed_out(&mut self, node: &NodeState) -> bool {
+        let (now, local) = (node.get_time(), &node.local);
         // An epoch that was just sealed lacks its last bodies only briefly.
         let epochs = self
             .awaited_epochs
@@ -228,13 +245,15 @@ impl Retention {
     /// audit has not found saved. Unverified claims of slices therefore keep no epoch on a minority.
     fn select_unsaved_epochs(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &mut Fetcher,
         offers: &Offers,
         unproven_epochs: &RangeSet<u64>,
         audited_epoch_count: u64,
     ) {
-        let local = &context.local;
-        let offered_epochs = context
+        let local = &node.local;
+        let offered_epochs = fetcher
             .peers
             .iter()
             .flat_map(|(_, peer)| local.iter_contained_epochs(&peer.announcement.raw_heights));
@@ -243,32 +262,30 @@ impl Retention {
             return self.clear_selection();
         }
         // Liars choose to connect, so inbound peers make a majority only on a node that has dialed none.
-        let has_outbound_peer = context.peering.get_outbound_count() > 0;
-        let is_chosen = |peer: &Peer| peer.info.is_outbound || context.peering.is_seed(peer.info.key);
+        let has_outbound_peer = peering.get_outbound_count() > 0;
+        let is_chosen = |peer: &Peer| peer.info.is_outbound || peering.is_seed(peer.info.key);
         let is_witness = |peer: &Peer| !peer.info.is_introduced && (is_chosen(peer) || !has_outbound_peer);
-        let (dialed_epochs, shared_epochs) = find_majority_epochs(context, is_witness);
+        let (dialed_epochs, shared_epochs) = find_majority_epochs(node, fetcher, is_witness);
         // One subnet may just have answered first, or be the only holder that this node has dialed.
-        let (connected_epochs, _) = find_majority_epochs(context, |peer| !peer.info.is_introduced);
+        let (connected_epochs, _) = find_majority_epochs(node, fetcher, |peer| !peer.info.is_introduced);
         let mut single_epochs = &(&dialed_epochs & &connected_epochs) & &offered_epochs;
         // Nor does it count while the claims would save the epoch.
-        let max_holder_count = context.config.max_holders_per_subnet;
+        let max_holder_count = node.config.max_holders_per_subnet;
         if single_epochs
             .first()
-            .is_some_and(|epochs| !has_too_few_claims(context, epochs.start, max_holder_count))
+            .is_some_and(|epochs| !has_too_few_claims(node, peering, fetcher, epochs.start, max_holder_count))
         {
             single_epochs.clear();
         }
         self.awaited_epochs = &(&shared_epochs & &offered_epochs) | &single_epochs;
-        let has_seen_network = !has_unknown_peer(context)
-            && self
-                .discovery_ended_at
-                .is_some_and(|ended_at| context.get_time() >= ended_at + DISCOVERY_DELAY);
+        let has_seen_network = !has_unknown_peer(peering, fetcher)
+            && self.discovery_ended_at.is_some_and(|ended_at| node.get_time() >= ended_at + DISCOVERY_DELAY);
         self.majority_epochs =
             if has_seen_network { self.awaited_epochs.clone() } else { &shared_epochs & &offered_epochs };
         let trusted_epochs = offers.values().flat_map(|heights| local.iter_contained_epochs(heights));
         let offered_epochs = &RangeSet::from_iter(trusted_epochs) & unproven_epochs;
         // Liars can be the majority of a few dialed holders. Their offers must delay neither readiness nor other epochs.
-        if self.has_timed_out(context) {
+        if self.has_timed_out(node) {
             self.awaited_epochs.clear();
             self.majority_epochs = &self.majority_epochs & &offered_epochs;
         }
@@ -276,13 +293,13 @@ impl Retention {
         let mut audited_epochs = offered_epochs.clone();
         audited_epochs.remove(audited_epoch_count..u64::MAX);
         self.unsaved_epochs.extend(audited_epochs);
-        if context.peering.has_finished_discovery() {
-            self.unsaved_epochs.extend(find_unsavable_epochs(context, &offered_epochs));
+        if peering.has_finished_discovery() {
+            self.unsaved_epochs.extend(find_unsavable_epochs(node, peering, fetcher, &offered_epochs));
         }
         if let Some((first, last)) = self.unsaved_epochs.first().zip(self.unsaved_epochs.last())
             && last.end - first.start > MAX_RETAINED_EPOCH_COUNT as u64
         {
-            self.first_epoch.get_or_insert_with(|| context.rng.random_range(first.start..last.end));
+            self.first_epoch.get_or_insert_with(|| fetcher.rng.random_range(first.start..last.end));
         }
     }
 
@@ -291,14 +308,16 @@ impl Retention {
     /// knows and claim too few slices.
     fn select_within_budget(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &mut Fetcher,
         offers: &Offers,
         unproven_epochs: RangeSet<u64>,
         audited_epoch_count: u64,
     ) {
-        let (now, local) = (context.get_time(), &context.local);
+        let (now, local) = (node.get_time(), &node.local);
         self.discovery_ended_at =
-            (!has_unknown_peer(context)).then(|| self.discovery_ended_at.unwrap_or(now));
+            (!has_unknown_peer(peering, fetcher)).then(|| self.discovery_ended_at.unwrap_or(now));
         let has_seen_network =
             self.discovery_ended_at.is_some_and(|ended_at| now >= ended_at + DISCOVERY_DELAY);
         let offer_counts = sum_overlaps(offers.values().map(|heights| (heights, 1)), u64::MAX);
@@ -310,7 +329,7 @@ impl Retention {
         let mut candidates = offered_epochs.clone();
         if !(has_seen_network
             && offered_epochs.first().is_some_and(|epochs| {
-                has_too_few_claims(context, epochs.start, context.config.max_holders_per_subnet)
+                has_too_few_claims(node, peering, fetcher, epochs.start, node.config.max_holders_per_subnet)
             }))
         {
             candidates.remove(audited_epoch_count..u64::MAX);
@@ -331,7 +350,7 @@ impl Retention {
         let count_offers = |&epoch: &u64| offer_counts.get(&local.get_heights(epoch).start).copied();
         let mut unselected =
             Vec::from_iter(offered_epochs.into_iter().flatten().filter(|epoch| !self.epochs.contains(epoch)));
-        unselected.shuffle(&mut context.rng);
+        unselected.shuffle(&mut fetcher.rng);
         let uniform_count = UNIFORM_EPOCH_COUNT.saturating_sub(held_count);
         self.epochs.extend(unselected.extract_if(.., |epoch| candidates.contains(epoch)).take(uniform_count));
         // The first few peers do not show which epochs are rare.
@@ -347,44 +366,55 @@ impl Retention {
 }
 
 /// Those of `epochs` for which all known peers are too few holders, within the first `MAX_COUNTED_RUN_COUNT` runs.
-fn find_unsavable_epochs(context: &Context, epochs: &RangeSet<u64>) -> RangeSet<u64> {
-    filter_runs(context, epochs, has_too_few_holders)
+fn find_unsavable_epochs(
+    node: &NodeState,
+    peering: &Peering,
+    fetcher: &Fetcher,
+    epochs: &RangeSet<u64>,
+) -> RangeSet<u64> {
+    filter_runs(node, fetcher, epochs, |epoch| has_too_few_holders(node, peering, fetcher, epoch))
 }
 
-fn find_lost_raw_epochs(context: &Context) -> RangeSet<u64> {
-    let epochs = context.local.get_complete_raw_epochs() & &context.local.get_inventory().saved_epochs;
-    if epochs.is_empty() { epochs } else { filter_runs(context, &epochs, has_lost_holders) }
+fn find_lost_raw_epochs(node: &NodeState, peering: &Peering, fetcher: &Fetcher) -> RangeSet<u64> {
+    let epochs = node.local.get_complete_raw_epochs() & &node.local.get_inventory().saved_epochs;
+    if epochs.is_empty() {
+        epochs
+    } else {
+        filter_runs(node, fetcher, &epochs, |epoch| has_lost_holders(node, peering, fetcher, epoch))
+    }
 }
 
 /// Splits `epochs` into runs with equal numbers of claims, and returns those of the first `MAX_COUNTED_RUN_COUNT`
 /// whose first epoch satisfies `predicate`.
 fn filter_runs(
-    context: &Context,
+    node: &NodeState,
+    fetcher: &Fetcher,
     epochs: &RangeSet<u64>,
-    predicate: fn(&Context, u64) -> bool,
+    predicate: impl Fn(u64) -> bool,
 ) -> RangeSet<u64> {
-    let claims = context.peers.iter().map(|(_, peer)| (&peer.announcement.slice_epochs, 1));
-    let claim_counts = sum_overlaps(claims, context.local.get_epoch_count());
+    let claims = fetcher.peers.iter().map(|(_, peer)| (&peer.announcement.slice_epochs, 1));
+    let claim_counts = sum_overlaps(claims, node.local.get_epoch_count());
     let runs = epochs.iter().flat_map(|offered| {
         let overlapping = claim_counts.overlapping(offered);
         overlapping.map(|(run, _)| run.start.max(offered.start)..run.end.min(offered.end))
     });
-    runs.take(MAX_COUNTED_RUN_COUNT).filter(|run| predicate(context, run.start)).collect()
+    runs.take(MAX_COUNTED_RUN_COUNT).filter(|run| predicate(run.start)).collect()
 }
 
 /// The epochs that most of the subnets that hold them keep raw, and those of them that several do.
 fn find_majority_epochs(
-    context: &Context,
+    node: &NodeState,
+    fetcher: &Fetcher,
     is_witness: impl Fn(&Peer) -> bool,
 ) -> (RangeSet<u64>, RangeSet<u64>) {
     // A suspect counts, since a slow local link makes every holder one.
-    let (local, offers) = (&context.local, collect_offers(context, &is_witness, |_| true));
+    let (local, offers) = (&node.local, collect_offers(fetcher, &is_witness, |_| true));
     // For each subnet: the epochs that it keeps raw, and those that it holds in either form.
     let mut holdings = BTreeMap::from_iter(offers.iter().map(|(&subnet, heights)| {
         let raw_epochs = RangeSet::from_iter(local.iter_contained_epochs(heights));
         (subnet, (raw_epochs.clone(), raw_epochs))
     }));
-    for (_, peer) in context.peers.iter().filter(|(_, peer)| is_witness(peer)) {
+    for (_, peer) in fetcher.peers.iter().filter(|(_, peer)| is_witness(peer)) {
         let (_, held_epochs) = holdings.entry(peer.info.subnet).or_default();
         held_epochs.extend(peer.announcement.slice_epochs.iter().cloned());
     }
@@ -399,12 +429,12 @@ fn find_majority_epochs(
 
 /// The heights that the witnesses of each connected subnet offer raw, of those that `is_trusted` accepts.
 fn collect_offers(
-    context: &Context,
+    fetcher: &Fetcher,
     is_witness: impl Fn(&Peer) -> bool,
     is_trusted: fn(&Peer) -> bool,
 ) -> Offers {
     let mut offers = Offers::new();
-    for (_, peer) in context.peers.iter().filter(|(_, peer)| is_witness(peer)) {
+    for (_, peer) in fetcher.peers.iter().filter(|(_, peer)| is_witness(peer)) {
         let heights = peer.announcement.raw_heights.iter().filter(|_| is_trusted(peer));
         offers.entry(peer.info.subnet).or_default().extend(heights.cloned());
     }

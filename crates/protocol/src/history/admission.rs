@@ -12,7 +12,8 @@ use rangemap::RangeSet;
 use super::rebuild::{MAX_OPEN_EPOCHS, Rebuild};
 use super::slices::SliceKeeper;
 use super::streams::{StreamWindow, Streams};
-use crate::state::context::Context;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
 
 /// What a consumer may keep allocated: its delivery, and the pieces queued from the previous one.
 const CONSUMER_BYTES: u64 = 8 << 20;
@@ -65,15 +66,16 @@ pub(crate) struct Preemption {
 impl Preemption {
     pub(crate) fn update_store_wait(
         &mut self,
-        context: &Context,
+        node: &NodeState,
+        fetcher: &Fetcher,
         rebuild: &Rebuild,
         deferred_epochs: &RangeSet<u64>,
     ) {
-        let (now, mut epochs) = (context.get_time(), RangeSet::from_iter(context.local.get_missing_slices()));
+        let (now, mut epochs) = (node.get_time(), RangeSet::from_iter(node.local.get_missing_slices()));
         self.postponed_epochs.union(deferred_epochs).for_each(|excluded| epochs.remove(excluded));
         // After a failed write, the epoch would keep its memory for as long as the fault lasts.
         let epoch = epochs.first().map(|epochs| epochs.start).filter(|&epoch| {
-            context.get_local_error(now).is_none()
+            fetcher.get_local_error(now).is_none()
                 && rebuild.get_stall_time(now, epoch).is_none_or(|time| time < MAX_STORE_STALL_TIME)
         });
         self.store_wait =
@@ -83,14 +85,15 @@ impl Preemption {
 
 /// `store_epochs` are the epochs that the store needs, in order.
 pub(crate) fn admit_epochs(
-    context: &Context,
+    node: &NodeState,
+    fetcher: &Fetcher,
     streams: &Streams,
     rebuild: &Rebuild,
     slices: &SliceKeeper,
     store_epochs: impl Iterator<Item = u64>,
     preemption: &Preemption,
 ) -> Admission {
-    let local = &context.local;
+    let local = &node.local;
     let is_postponed =
         |window: &StreamWindow| window.is_output && preemption.postponed_epochs.contains(&window.next_epoch);
     let windows: Vec<StreamWindow> =
@@ -107,10 +110,10 @@ pub(crate) fn admit_epochs(
         let is_next = index == 0 && (!is_streamed_soon(epoch) || local.has_most_bodies(epoch));
         (if is_next { Claim::NextOfStore } else { Claim::StoreLookahead }, epoch)
     });
-    let pinned_epochs = slices.iter_pinned_epochs(context).filter(|&epoch| rebuild.is_complete(epoch));
+    let pinned_epochs = slices.iter_pinned_epochs(node).filter(|&epoch| rebuild.is_complete(epoch));
     let partial_epoch = rebuild
-        .find_unproven_partial_epoch(context)
-        .filter(|_| context.get_local_error(context.get_time()).is_none());
+        .find_unproven_partial_epoch(node)
+        .filter(|_| fetcher.get_local_error(node.get_time()).is_none());
     let mut claims: Vec<(Claim, u64)> =
         (pinned_epochs.chain(partial_epoch).map(|epoch| (Claim::Pinned, epoch)))
             .chain(windows.iter().flat_map(|window| list_claims(window, rebuild)))
@@ -124,9 +127,9 @@ pub(crate) fn admit_epochs(
     });
 
     let consumer_count = streams.count_buffering_consumers(local);
-    let mut free_bytes = context.config.decode_budget_bytes.saturating_sub(consumer_count * CONSUMER_BYTES);
+    let mut free_bytes = node.config.decode_budget_bytes.saturating_sub(consumer_count * CONSUMER_BYTES);
     let (mut whole_epochs, mut idle_epochs) = (Vec::new(), Vec::new());
-    let coverage_bytes = u64::from(preemption.is_coverage_running) * context.config.coding.epoch_bytes;
+    let coverage_bytes = u64::from(preemption.is_coverage_running) * node.config.coding.epoch_bytes;
     let has_active_stream = windows.iter().any(|window| !window.is_slow && !window.is_read);
     let is_output_idle = !has_active_stream
         && windows.iter().any(|window| {

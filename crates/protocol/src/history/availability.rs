@@ -10,7 +10,9 @@ use cistern_code::SLICE_DROPLET_COUNT;
 use rustc_hash::FxHashSet;
 
 use crate::fetch::{MAX_TICK_GAP, Peer, Requester};
-use crate::state::context::Context;
+use crate::peers::Peering;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
 use crate::wire::message::MAX_NEW_BLOCK_COUNT;
 use crate::wire::piece::PieceMask;
 
@@ -42,8 +44,13 @@ pub(crate) enum FetchState {
 
 impl FetchState {
     /// The state of a block toward which nothing was verified for `stall_time`, and whose body is not offered.
-    pub(crate) fn new_stalled(context: &Context, stall_time: Duration, has_potential_source: bool) -> Self {
-        if has_potential_source && context.requests.link_state.is_congested(context.get_time()) {
+    pub(crate) fn new_stalled(
+        node: &NodeState,
+        fetcher: &Fetcher,
+        stall_time: Duration,
+        has_potential_source: bool,
+    ) -> Self {
+        if has_potential_source && fetcher.requests.link_state.is_congested(node.get_time()) {
             Self::Congested { stall_time }
         } else {
             Self::Stalled { stall_time, has_potential_source }
@@ -52,27 +59,28 @@ impl FetchState {
 
     /// The state of an offered body, whose epoch has gained no symbol for `stall_time`.
     pub(crate) fn new_offered(
-        context: &Context,
+        node: &NodeState,
+        fetcher: &Fetcher,
         count_pieces: impl FnOnce(Range<u64>) -> u32,
         height: u64,
         stall_time: Duration,
     ) -> Self {
         // The body may wait behind any other, but new blocks would count as progress for ever.
-        let heights = 0..context.local.get_next_height().saturating_sub(MAX_NEW_BLOCK_COUNT).max(height + 1);
-        let gaps = context.local.get_inventory().raw_heights.gaps(&heights);
+        let heights = 0..node.local.get_next_height().saturating_sub(MAX_NEW_BLOCK_COUNT).max(height + 1);
+        let gaps = node.local.get_inventory().raw_heights.gaps(&heights);
         let missing_count: u64 = gaps.map(|gap| gap.end - gap.start).sum();
         let verified_level =
             i64::from(count_pieces(heights)) - missing_count as i64 * i64::from(PieceMask::BITS);
         let request_bytes =
-            context.requests.iter_claims(Requester::Bodies).map(|claim| claim.byte_count).max();
+            fetcher.requests.iter_claims(Requester::Bodies).map(|claim| claim.byte_count).max();
         let request_timeout =
-            context.requests.get_progress_timeout(&context.peers, request_bytes.unwrap_or(0));
-        let transfers = context.requests.iter_claims(Requester::Bodies).filter(|claim| {
+            fetcher.requests.get_progress_timeout(&fetcher.peers, request_bytes.unwrap_or(0));
+        let transfers = fetcher.requests.iter_claims(Requester::Bodies).filter(|claim| {
             claim.has_started()
                 && claim.estimate_duration_s() <= MAX_TRANSFER_SECONDS_PER_BYTE * claim.byte_count as f64
         });
         let transfer_s = transfers.map(|claim| claim.estimate_duration_s()).fold(0.0, f64::max);
-        let timeout = if context.requests.link_state.is_congested(context.get_time()) {
+        let timeout = if fetcher.requests.link_state.is_congested(node.get_time()) {
             CONGESTED_TIMEOUT
         } else {
             SEARCH_TIMEOUT + request_timeout.max(Duration::from_secs_f64(transfer_s))
@@ -165,31 +173,36 @@ impl UnavailableWatch {
 }
 
 /// Whether the connected peers claim the body at `height`, or as many droplets as its epoch has symbols.
-pub(crate) fn is_claimed(context: &Context, height: u64) -> bool {
-    let epoch = context.local.find_epoch(height);
+pub(crate) fn is_claimed(node: &NodeState, fetcher: &Fetcher, height: u64) -> bool {
+    let epoch = node.local.find_epoch(height);
     let (mut slices, mut repair_droplet_count) = (FxHashSet::default(), 0);
-    for (connection, peer) in context.peers.iter() {
+    for (connection, peer) in fetcher.peers.iter() {
         if peer.announcement.raw_heights.contains(&height) {
             return true;
         }
         slices.extend(peer.has_slice(epoch).then_some(peer.announcement.slice));
-        repair_droplet_count += context.repair_lists.get_droplets(epoch, connection).len();
+        repair_droplet_count += fetcher.repair_lists.get_droplets(epoch, connection).len();
     }
     slices.len() * SLICE_DROPLET_COUNT as usize + repair_droplet_count
-        >= context.config.coding.symbol_count.into()
+        >= node.config.coding.symbol_count.into()
 }
 
 /// Whether the block at `height` is claimed, or the holdings of some known peer are still unknown.
-pub(crate) fn has_potential_source(context: &Context, height: u64) -> bool {
-    is_claimed(context, height)
-        || has_unknown_peer(context)
-        || context.requests.link_state.is_reconnecting(context.get_time())
+pub(crate) fn has_potential_source(
+    node: &NodeState,
+    peering: &Peering,
+    fetcher: &Fetcher,
+    height: u64,
+) -> bool {
+    is_claimed(node, fetcher, height)
+        || has_unknown_peer(peering, fetcher)
+        || fetcher.requests.link_state.is_reconnecting(node.get_time())
 }
 
 /// Whether a peer is yet to be dialed, or to announce its holdings.
-pub(crate) fn has_unknown_peer(context: &Context) -> bool {
+pub(crate) fn has_unknown_peer(peering: &Peering, fetcher: &Fetcher) -> bool {
     let is_unannounced = |peer: &Peer| peer.announcement.clock_unix_ms == 0;
-    context.peers.iter().any(|(_, peer)| is_unannounced(peer))
-        || context.peering.has_untried_address()
-        || context.peering.has_pending_first_attempt()
+    fetcher.peers.iter().any(|(_, peer)| is_unannounced(peer))
+        || peering.has_untried_address()
+        || peering.has_pending_first_attempt()
 }

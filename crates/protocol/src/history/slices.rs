@@ -10,7 +10,10 @@ use rand::{Rng, RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::rebuild::Rebuild;
-use crate::state::context::Context;
+use crate::peers::Peering;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
+use crate::wire::event::Actions;
 use crate::wire::job::{BlockOrigin, Inventory, Job, LocalError};
 use crate::wire::manifest_job::{ManifestJob, SliceChoice};
 
@@ -35,8 +38,8 @@ pub(crate) fn are_ids_scarce(coding: &CodingParameters, distinct_count: usize) -
 }
 
 /// Whether another provisional id can follow the current one.
-pub(crate) fn has_draw_left(context: &Context) -> bool {
-    context.slice_draw_count.is_some_and(|draw_count| draw_count < MAX_DRAW_COUNT)
+pub(crate) fn has_draw_left(node: &NodeState) -> bool {
+    node.slice_draw_count.is_some_and(|draw_count| draw_count < MAX_DRAW_COUNT)
 }
 
 #[derive(Debug)]
@@ -66,12 +69,17 @@ impl SliceKeeper {
 
     /// Takes a final id outside `known_slices`. The candidates come from a random stream of their own, which no peer
     /// can see or affect.
-    pub(crate) fn draw_unheld_id(&mut self, context: &mut Context, known_slices: &BTreeSet<SliceId>) {
-        let mut rng = Xoshiro256PlusPlus::from_seed(context.config.random_seed);
+    pub(crate) fn draw_unheld_id(
+        &mut self,
+        node: &mut NodeState,
+        peering: &mut Peering,
+        known_slices: &BTreeSet<SliceId>,
+    ) {
+        let mut rng = Xoshiro256PlusPlus::from_seed(node.config.random_seed);
         rng.long_jump();
-        let is_claimed = |slice| known_slices.contains(&slice) || context.peering.is_slice_claimed(slice);
-        context.slice = draw_final_id(&context.config.coding, &mut rng, is_claimed);
-        context.peering.set_slice(context.slice);
+        let is_claimed = |slice| known_slices.contains(&slice) || peering.is_slice_claimed(slice);
+        node.slice = draw_final_id(&node.config.coding, &mut rng, is_claimed);
+        peering.set_slice(node.slice);
         self.fix_slice();
     }
 
@@ -89,15 +97,15 @@ impl SliceKeeper {
     }
 
     /// Makes the current id the first draw of a copy.
-    pub(crate) fn make_id_provisional(&mut self, context: &Context) {
+    pub(crate) fn make_id_provisional(&mut self, node: &NodeState) {
         self.fix_slice();
-        self.next_choice = Some(SliceChoice { slice: context.slice, draw_count: Some(1) });
+        self.next_choice = Some(SliceChoice { slice: node.slice, draw_count: Some(1) });
     }
 
     /// Makes a provisional id final.
-    pub(crate) fn keep_id(&mut self, context: &Context) {
-        if context.is_provisional() {
-            self.next_choice.get_or_insert(SliceChoice { slice: context.slice, draw_count: None });
+    pub(crate) fn keep_id(&mut self, node: &NodeState) {
+        if node.is_provisional() {
+            self.next_choice.get_or_insert(SliceChoice { slice: node.slice, draw_count: None });
         }
     }
 
@@ -105,112 +113,138 @@ impl SliceKeeper {
     /// good, so that liars cannot choose the id that is minted.
     ///
     /// The offsets between the draws follow from the secret key, so no peer can predict them and a restart keeps them.
-    pub(crate) fn redraw_id(&mut self, context: &Context) {
-        let Some(draw_count) = context.slice_draw_count else { return };
-        let slice_count = i64::from(context.config.coding.slice_count);
-        let mut rng = StdRng::from_seed(context.config.peering.signing_key.to_bytes());
+    pub(crate) fn redraw_id(&mut self, node: &NodeState) {
+        let Some(draw_count) = node.slice_draw_count else { return };
+        let slice_count = i64::from(node.config.coding.slice_count);
+        let mut rng = StdRng::from_seed(node.config.peering.signing_key.to_bytes());
         let offsets = Vec::from_iter((0..draw_count).map(|_| rng.random_range(1..slice_count.max(2))));
         let (&next_offset, earlier_offsets) = offsets.split_last().unwrap_or((&0, &[]));
-        let draw_count = has_draw_left(context).then_some(draw_count + 1);
+        let draw_count = has_draw_left(node).then_some(draw_count + 1);
         let offset = if draw_count.is_some() { next_offset } else { -earlier_offsets.iter().sum::<i64>() };
-        let slice = (i64::from(context.slice) + offset).rem_euclid(slice_count) as SliceId;
+        let slice = (i64::from(node.slice) + offset).rem_euclid(slice_count) as SliceId;
         tracing::info!(
             "the holders of slice id {} are absent or slow; changing to slice id {slice}",
-            context.slice
+            node.slice
         );
         self.next_choice = Some(SliceChoice { slice, draw_count });
     }
 
     /// Starts the job of a pending change once no slice is being written. The caller checks that for copies.
-    pub(crate) fn poll_id_change(&mut self, context: &mut Context) {
+    pub(crate) fn poll_id_change(
+        &mut self,
+        node: &mut NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+    ) {
         let Some(choice) = self.next_choice.filter(|_| !self.is_storing_choice) else { return };
-        if context.config.join.is_dry_run {
-            self.handle_id_changed(context, Ok(()));
-        } else if self.storing_epochs.is_empty() && context.get_time() >= self.retry_at {
+        if node.config.join.is_dry_run {
+            self.handle_id_changed(node, peering, fetcher, Ok(()));
+        } else if self.storing_epochs.is_empty() && node.get_time() >= self.retry_at {
             self.is_storing_choice = true;
-            context.actions.run_job(Job::Manifest(ManifestJob::SetSlice(choice)));
+            actions.run_job(Job::Manifest(ManifestJob::SetSlice(choice)));
         }
     }
 
-    pub(crate) fn handle_id_changed(&mut self, context: &mut Context, result: Result<(), LocalError>) {
+    pub(crate) fn handle_id_changed(
+        &mut self,
+        node: &mut NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        result: Result<(), LocalError>,
+    ) {
         self.is_storing_choice = false;
         if let Err(error) = result {
-            self.retry_at = context.record_local_error(error);
+            self.retry_at = fetcher.record_local_error(node, error);
         } else if let Some(SliceChoice { slice, draw_count }) = self.next_choice.take() {
-            (context.slice, context.slice_draw_count) = (slice, draw_count);
-            context.peering.set_slice(slice);
+            (node.slice, node.slice_draw_count) = (slice, draw_count);
+            peering.set_slice(slice);
         }
     }
 
     /// The epochs whose slice is being encoded or written, and whose symbols stay in memory until then.
-    pub(crate) fn iter_pinned_epochs(&self, context: &Context) -> impl Iterator<Item = u64> {
-        self.storing_epochs.iter().copied().filter(|&epoch| !context.slice_backlog.contains(epoch))
+    pub(crate) fn iter_pinned_epochs(&self, node: &NodeState) -> impl Iterator<Item = u64> {
+        self.storing_epochs.iter().copied().filter(|&epoch| !node.slice_backlog.contains(epoch))
     }
 
     /// Whether the slice of `epoch` is yet to be written, and writes succeed.
-    pub(crate) fn is_write_expected(&self, context: &Context, epoch: u64) -> bool {
-        !self.has_write_failed && !context.local.has_slice(epoch)
+    pub(crate) fn is_write_expected(&self, node: &NodeState, epoch: u64) -> bool {
+        !self.has_write_failed && !node.local.has_slice(epoch)
     }
 
     pub(crate) fn handle_stored(
         &mut self,
-        context: &mut Context,
+        node: &mut NodeState,
+        fetcher: &mut Fetcher,
         epoch: u64,
         result: Result<(), LocalError>,
     ) {
         self.storing_epochs.remove(&epoch);
-        context.slice_backlog.remove(epoch);
+        node.slice_backlog.remove(epoch);
         self.has_write_failed = result.is_err();
         if let Err(error) = result {
-            self.retry_at = context.record_local_error(error);
+            self.retry_at = fetcher.record_local_error(node, error);
         }
     }
 
     /// `is_joining` keeps the current id, whose slice the node is copying from other holders.
-    pub(crate) fn poll(&mut self, context: &mut Context, rebuild: &Rebuild, is_joining: bool) {
-        if context.get_time() < self.retry_at || self.is_id_changing() {
+    pub(crate) fn poll(
+        &mut self,
+        node: &mut NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+        rebuild: &Rebuild,
+        is_joining: bool,
+    ) {
+        if node.get_time() < self.retry_at || self.is_id_changing() {
             return;
         }
         // This draw replaces the announced id, and is final. If peers could see an id and reject it by
         // claiming it, they could steer most nodes to slices that all miss one symbol of an old epoch.
         if !self.is_id_fixed
             && !is_joining
-            && (rebuild.iter_complete_epochs().next().is_some()
-                || find_unencoded_raw_epoch(context).is_some())
+            && (rebuild.iter_complete_epochs().next().is_some() || find_unencoded_raw_epoch(node).is_some())
         {
-            let Context { rng, peering, config, .. } = context;
-            context.slice = draw_final_id(&config.coding, rng, |slice| peering.is_slice_claimed(slice));
-            context.peering.set_slice(context.slice);
+            node.slice =
+                draw_final_id(&node.config.coding, &mut fetcher.rng, |slice| peering.is_slice_claimed(slice));
+            peering.set_slice(node.slice);
             self.fix_slice();
         }
         for epoch in rebuild.iter_complete_epochs() {
             // A decoder can close before the write if it has encoded the slice already. A partial raw
             // epoch is completed only while its decoder is open.
-            if self.store_slice(context, epoch, BlockOrigin::Decoder(epoch))
+            if self.store_slice(node, actions, epoch, BlockOrigin::Decoder(epoch))
                 && !self.has_write_failed
-                && rebuild.get_encoded_slice(epoch) == Some(context.slice)
-                && !context.local.get_raw_epochs().contains(&epoch)
-                && let Some(summary) = context.local.get_epoch(epoch)
+                && rebuild.get_encoded_slice(epoch) == Some(node.slice)
+                && !node.local.get_raw_epochs().contains(&epoch)
+                && let Some(summary) = node.local.get_epoch(epoch)
             {
-                context.slice_backlog.insert(&context.config, summary);
+                node.slice_backlog.insert(&node.config, summary);
             }
         }
         if self.storing_epochs.is_empty()
-            && let Some(epoch) = find_unencoded_raw_epoch(context)
+            && let Some(epoch) = find_unencoded_raw_epoch(node)
         {
-            self.store_slice(context, epoch, BlockOrigin::Raw);
+            self.store_slice(node, actions, epoch, BlockOrigin::Raw);
         }
     }
 
     /// Returns false if the slice is stored or is being stored already.
-    fn store_slice(&mut self, context: &mut Context, epoch: u64, origin: BlockOrigin) -> bool {
-        let inventory = context.local.get_inventory();
+    fn store_slice(
+        &mut self,
+        node: &NodeState,
+        actions: &mut Actions,
+        epoch: u64,
+        origin: BlockOrigin,
+    ) -> bool {
+        let inventory = node.local.get_inventory();
         let is_disputed =
             inventory.disputed_epoch == Some(epoch) || inventory.key_copy_epochs.contains(&epoch);
-        let is_new = (is_disputed || !context.local.has_slice(epoch)) && self.storing_epochs.insert(epoch);
+        let is_new = (is_disputed || !node.local.has_slice(epoch)) && self.storing_epochs.insert(epoch);
         if is_new {
             self.fix_slice();
-            context.actions.run_job(Job::StoreSlice { epoch, slice: context.slice, origin });
+            actions.run_job(Job::StoreSlice { epoch, slice: node.slice, origin });
         }
         is_new
     }
@@ -227,17 +261,16 @@ fn draw_final_id(
     if CANDIDATE_COUNT - unclaimed.len() <= MAX_CLAIMED_CANDIDATES { unclaimed[0] } else { candidates[0] }
 }
 
-fn find_unencoded_raw_epoch(context: &Context) -> Option<u64> {
-    let Inventory { slice_epochs, disputed_epoch, key_copy_epochs, .. } = context.local.get_inventory();
-    context
-        .local
+fn find_unencoded_raw_epoch(node: &NodeState) -> Option<u64> {
+    let Inventory { slice_epochs, disputed_epoch, key_copy_epochs, .. } = node.local.get_inventory();
+    node.local
         .get_complete_raw_epochs()
         .iter()
         .flat_map(|epochs| slice_epochs.gaps(epochs))
         .flatten()
         .next()
-        .or(disputed_epoch.filter(|&epoch| context.local.has_all_bodies(epoch)))
-        .or_else(|| key_copy_epochs.intersection(context.local.get_complete_raw_epochs()).flatten().next())
+        .or(disputed_epoch.filter(|&epoch| node.local.has_all_bodies(epoch)))
+        .or_else(|| key_copy_epochs.intersection(node.local.get_complete_raw_epochs()).flatten().next())
 }
 
 #[cfg(test)]

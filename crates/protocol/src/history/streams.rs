@@ -10,9 +10,12 @@ use super::fault_watch::FaultWatch;
 use super::reads::Reads;
 use super::rebuild::{MAX_OPEN_EPOCHS, Rebuild};
 use super::slices::SliceKeeper;
-use crate::state::context::Context;
+use crate::peers::Peering;
+use crate::state::fetcher::Fetcher;
 use crate::state::local::LocalChain;
+use crate::state::node::NodeState;
 use crate::wire::event::Action;
+use crate::wire::event::Actions;
 use crate::wire::ids::StreamId;
 use crate::wire::job::{BlockOrigin, Job, LocalError, OutputNeeds};
 use crate::wire::read_job::SymbolMap;
@@ -79,11 +82,13 @@ impl Stream {
     /// Returns the prefix of `heights` whose certificates are at hand, unless it is empty.
     fn limit_to_certified(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &mut Fetcher,
         certificates: &mut Certificates,
         heights: Range<u64>,
     ) -> Option<Range<u64>> {
-        let result = certificates.limit_delivery(context, heights);
+        let result = certificates.limit_delivery(node, peering, fetcher, heights);
         result.map_err(|wait| self.certificate_wait = Some(wait)).ok()
     }
 
@@ -116,10 +121,9 @@ impl Stream {
     }
 
     /// Whether the stream needs several chunks of `epoch`, whose partial reads would cost more than a rebuild.
-    fn is_portion_large(&self, context: &Context, epoch: u64, map: &SymbolMap) -> bool {
-        let portion = self.get_portion(&context.local, epoch);
-        let max_bytes =
-            u64::from(context.config.coding.symbol_count) * map.symbol_bytes / LARGE_PORTION_DIVISOR;
+    fn is_portion_large(&self, node: &NodeState, epoch: u64, map: &SymbolMap) -> bool {
+        let portion = self.get_portion(&node.local, epoch);
+        let max_bytes = u64::from(node.config.coding.symbol_count) * map.symbol_bytes / LARGE_PORTION_DIVISOR;
         !portion.is_empty() && map.limit_heights(&portion, max_bytes.max(CHUNK_BYTES)) != portion
     }
 
@@ -261,39 +265,43 @@ impl Streams {
         }
     }
 
-    pub(crate) fn mark_slow_consumers(&mut self, context: &Context) {
+    pub(crate) fn mark_slow_consumers(&mut self, node: &NodeState) {
         for stream in self.0.values_mut() {
-            if stream.is_blocked(context.get_time()) {
-                stream.slow_epoch = Some(context.local.find_epoch(stream.heights.start));
+            if stream.is_blocked(node.get_time()) {
+                stream.slow_epoch = Some(node.local.find_epoch(stream.heights.start));
             }
         }
     }
 
     pub(crate) fn handle_delivered(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
         id: StreamId,
         next_height: u64,
         result: Result<(), LocalError>,
     ) {
         let Some(stream) = self.0.get_mut(&id) else { return };
         let was_pruned = stream.delivery.take().is_some_and(|(_, origin)| origin == BlockOrigin::Raw)
-            && !context.local.get_inventory().raw_heights.contains(&next_height);
+            && !node.local.get_inventory().raw_heights.contains(&next_height);
         if std::mem::replace(&mut stream.heights.start, next_height) != next_height {
             stream.fault_watch = FaultWatch::default();
         }
         if let Err(error) = result
             && !was_pruned
         {
-            stream.fault_watch.record_failure(context.get_time(), &error);
-            stream.retry_at = context.record_local_error(error);
+            stream.fault_watch.record_failure(node.get_time(), &error);
+            stream.retry_at = fetcher.record_local_error(node, error);
         }
     }
 
     /// Starts a delivery for each idle stream whose next blocks are at hand.
     pub(crate) fn deliver_blocks(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         rebuild: &Rebuild,
         reads: &Reads,
         slices: &SliceKeeper,
@@ -303,30 +311,37 @@ impl Streams {
         for (&id, stream) in &mut self.0 {
             stream.certificate_wait = None;
             while !stream.awaited_scan_heights.is_empty()
-                && let Some(heights) =
-                    stream.limit_to_certified(context, certificates, stream.awaited_scan_heights.clone())
+                && let Some(heights) = stream.limit_to_certified(
+                    node,
+                    peering,
+                    fetcher,
+                    certificates,
+                    stream.awaited_scan_heights.clone(),
+                )
             {
                 stream.awaited_scan_heights.start = heights.end;
                 if stream.awaited_scan_heights.is_empty() {
-                    context.actions.run_job(Job::ResumeScan);
+                    actions.run_job(Job::ResumeScan);
                 }
             }
-            if stream.delivery.is_some() || context.get_time() < stream.retry_at {
+            if stream.delivery.is_some() || node.get_time() < stream.retry_at {
                 continue;
             }
             let start = stream.heights.start;
             stream.is_refused = stream.is_refused
-                && stream.limit_to_certified(context, certificates, start..start + 1).is_none();
+                && stream
+                    .limit_to_certified(node, peering, fetcher, certificates, start..start + 1)
+                    .is_none();
             if stream.is_refused {
                 continue;
             }
-            let local = &context.local;
+            let local = &node.local;
             let (epoch, chunk) = (local.find_epoch(start), stream.get_chunk(local));
             if id != StreamId::OUTPUT
                 && reads
                     .sessions
                     .get(&epoch)
-                    .is_some_and(|session| stream.is_portion_large(context, epoch, &session.map))
+                    .is_some_and(|session| stream.is_portion_large(node, epoch, &session.map))
             {
                 stream.large_portion_epoch = Some(epoch);
             }
@@ -336,7 +351,7 @@ impl Streams {
                 continue;
             } else if rebuild.is_complete(epoch) {
                 // A restart continues the output, and would download the epoch again for its slice alone.
-                if id == StreamId::OUTPUT && slices.is_write_expected(context, epoch) {
+                if id == StreamId::OUTPUT && slices.is_write_expected(node, epoch) {
                     continue;
                 }
                 (heights, BlockOrigin::Decoder(epoch))
@@ -349,26 +364,29 @@ impl Streams {
             } else {
                 continue;
             };
-            let Some(heights) = stream.limit_to_certified(context, certificates, heights) else {
+            let Some(heights) = stream.limit_to_certified(node, peering, fetcher, certificates, heights)
+            else {
                 continue;
             };
-            stream.delivery = Some((context.get_time(), origin));
-            let certified_heights = certificates.list_certified_heights(context, heights.clone());
-            context.actions.run_job(Job::Deliver { stream: id, heights, origin, certified_heights });
+            stream.delivery = Some((node.get_time(), origin));
+            let certified_heights = certificates.list_certified_heights(node, heights.clone());
+            actions.run_job(Job::Deliver { stream: id, heights, origin, certified_heights });
         }
     }
 
     /// Reports each stream whose next block a lasting fault of this host withholds. The node's own output waits.
     pub(crate) fn report_local_faults(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        fetcher: &Fetcher,
+        actions: &mut Actions,
         rebuild: &mut Rebuild,
         reads: &mut Reads,
     ) {
-        let now = context.get_time();
+        let now = node.get_time();
         let failures = Vec::from_iter(rebuild.epoch_failures.drain(..).chain(reads.epoch_failures.drain(..)));
         for (&id, stream) in self.0.iter_mut().filter(|entry| *entry.0 != StreamId::OUTPUT) {
-            let (local, height) = (&context.local, stream.heights.start);
+            let (local, height) = (&node.local, stream.heights.start);
             let epoch = local.find_epoch(height);
             let is_waiting =
                 stream.delivery.is_none() && height < stream.heights.end.min(local.get_next_height());
@@ -383,10 +401,10 @@ impl Streams {
             if is_idle && epoch < local.get_epoch_count() {
                 rebuild.limit_retry_delay(now);
             }
-            stream.fault_watch.update_idle_time(now, context.get_local_error(now).filter(|_| is_idle));
+            stream.fault_watch.update_idle_time(now, fetcher.get_local_error(now).filter(|_| is_idle));
             if let Some(error) = stream.fault_watch.error.take() {
                 stream.fault_watch = FaultWatch::default();
-                context.actions.push(Action::ReportLocalFault { stream: id, height, error });
+                actions.push(Action::ReportLocalFault { stream: id, height, error });
             }
         }
     }
@@ -394,17 +412,18 @@ impl Streams {
     /// Reports each stream whose next block has become unavailable.
     pub(crate) fn report_unavailable(
         &mut self,
-        context: &mut Context,
-        get_fetch_state: impl Fn(&Context, u64) -> FetchState,
+        node: &NodeState,
+        actions: &mut Actions,
+        get_fetch_state: impl Fn(u64) -> FetchState,
     ) {
-        let now = context.get_time();
+        let now = node.get_time();
         for (&id, stream) in &mut self.0 {
             let height = stream.heights.start;
             let is_waiting = stream.delivery.is_none() && !stream.heights.is_empty();
             let state = if stream.certificate_wait.as_ref().is_some_and(|wait| wait.is_stalled) {
                 FetchState::Stalled { stall_time: Duration::MAX, has_potential_source: false }
             } else if is_waiting {
-                get_fetch_state(context, height)
+                get_fetch_state(height)
             } else {
                 FetchState::Idle
             };
@@ -418,7 +437,7 @@ impl Streams {
                 if let Some(wait) = &stream.certificate_wait {
                     tracing::warn!("height {height} is unavailable: {wait}");
                 }
-                context.actions.push(Action::ReportUnavailable { stream: id, height });
+                actions.push(Action::ReportUnavailable { stream: id, height });
             }
         }
     }

@@ -20,7 +20,7 @@ impl Protocol {
 
     /// What the latest audit shows of the sealed ones among `epochs`.
     pub fn take_coverage_snapshot(&self, epochs: Range<u64>) -> CoverageSnapshot {
-        self.coverage.take_snapshot(&self.context, epochs)
+        self.coverage.take_snapshot(&self.node, epochs)
     }
 
     /// Challenges the holders of `epoch`, whose raw bodies the driver has outside any store.
@@ -34,7 +34,7 @@ impl Protocol {
 
     /// How far the challenge of an archived epoch has come.
     pub fn get_challenge_progress(&self) -> ChallengeProgress {
-        self.saver.get_progress(&self.context)
+        self.saver.get_progress(&self.node, &self.peering, &self.fetcher)
     }
 
     /// Challenges the holders of the certificates of `heights`, by interval, after that of an archived epoch.
@@ -49,10 +49,23 @@ impl Protocol {
     }
 
     pub(super) fn run_challenge_pass(&mut self, epoch: u64) {
-        self.saver.poll(&mut self.context);
-        self.certificates.poll(&mut self.context, std::iter::empty(), true);
-        self.demand.poll(&mut self.context, PeerNeed::Checking { epoch });
-        self.context.peering.poll(self.context.now, &mut self.context.actions);
+        self.saver.poll(&self.node, &mut self.peering, &mut self.fetcher, &mut self.actions);
+        self.certificates.poll(
+            &self.node,
+            &mut self.peering,
+            &mut self.fetcher,
+            &mut self.actions,
+            std::iter::empty(),
+            true,
+        );
+        self.demand.poll(
+            &self.node,
+            &mut self.peering,
+            &self.fetcher,
+            &mut self.actions,
+            PeerNeed::Checking { epoch },
+        );
+        self.peering.poll(self.node.now, &mut self.actions);
         self.apply_peer_changes();
     }
 }

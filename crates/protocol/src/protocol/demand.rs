@@ -5,7 +5,10 @@ use std::time::Duration;
 use crate::durability::coverage::get_checked_holder_count;
 use crate::fetch::Peer;
 use crate::peers::Demand;
-use crate::state::context::Context;
+use crate::peers::Peering;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
+use crate::wire::event::Actions;
 
 /// The outbound connections of a node that looks for a newer tip or a missing body.
 const SEARCH_OUTBOUND_COUNT: usize = 24;
@@ -64,19 +67,26 @@ pub(crate) struct PeerDemand {
 }
 
 impl PeerDemand {
-    pub(crate) fn is_lagging(&self, context: &Context) -> bool {
-        context.get_time() < self.lagging_until
+    pub(crate) fn is_lagging(&self, node: &NodeState) -> bool {
+        node.get_time() < self.lagging_until
     }
 
-    pub(crate) fn poll(&mut self, context: &mut Context, need: PeerNeed) {
-        if context.local.get_first_missing_height() + MIN_LAG_BLOCK_COUNT <= context.local.get_next_height()
+    pub(crate) fn poll(
+        &mut self,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &Fetcher,
+        actions: &mut Actions,
+        need: PeerNeed,
+    ) {
+        if node.local.get_first_missing_height() + MIN_LAG_BLOCK_COUNT <= node.local.get_next_height()
             && need.is_following()
         {
-            self.lagging_until = context.get_time() + LAG_HOLD_TIME;
+            self.lagging_until = node.get_time() + LAG_HOLD_TIME;
         }
         self.rebuild_outbound_count = match need {
             PeerNeed::Rebuilding { epoch, .. } => {
-                count_useful_connections(context, epoch).max(self.rebuild_outbound_count)
+                count_useful_connections(node, fetcher, epoch).max(self.rebuild_outbound_count)
             }
             _ => 0,
         };
@@ -86,33 +96,30 @@ impl PeerDemand {
             PeerNeed::Relaying => (RELAY_OUTBOUND_COUNT, false),
             PeerNeed::Searching => (SEARCH_OUTBOUND_COUNT, true),
             PeerNeed::DrawingWitnesses => (WITNESS_DRAW_OUTBOUND_COUNT, true),
-            PeerNeed::Checking { .. } => (get_checked_holder_count(&context.config.coding), true),
+            PeerNeed::Checking { .. } => (get_checked_holder_count(&node.config.coding), true),
             PeerNeed::Rebuilding { is_stalled, .. } => (self.rebuild_outbound_count, is_stalled),
         };
         let introduced_count = match need {
             PeerNeed::Rebuilding { .. } => REBUILD_INTRODUCED_COUNT,
-            _ if self.is_lagging(context) => SEARCH_OUTBOUND_COUNT,
+            _ if self.is_lagging(node) => SEARCH_OUTBOUND_COUNT,
             _ => 0,
         };
-        context.peering.set_demand(Demand { outbound_count, introduced_count, is_short });
-        if need.is_following() || context.get_time() < self.replace_at {
+        peering.set_demand(Demand { outbound_count, introduced_count, is_short });
+        if need.is_following() || node.get_time() < self.replace_at {
             return;
         }
-        self.replace_at = context.get_time() + REPLACEMENT_INTERVAL;
+        self.replace_at = node.get_time() + REPLACEMENT_INTERVAL;
         // A peer is dropped only to make room, so one that may still help is never lost for nothing.
         // While the current peers suffice, one that was tried before is no better than they are.
-        let has_substitute = if is_short {
-            context.peering.has_undialed_addresses(context.now)
-        } else {
-            context.peering.has_untried_address()
-        };
-        let connected_count = context.peering.get_outbound_count();
+        let has_substitute =
+            if is_short { peering.has_undialed_addresses(node.now) } else { peering.has_untried_address() };
+        let connected_count = peering.get_outbound_count();
         // Many untried addresses cannot be dialed, so a peer that is only slow stays until all connections are in use.
         let min_percent = if is_short { 90 } else { 98 };
         if connected_count < outbound_count * min_percent / 100 || !has_substitute {
             return;
         }
-        let outbound = || context.peers.iter().filter(|(_, peer)| peer.info.is_outbound);
+        let outbound = || fetcher.peers.iter().filter(|(_, peer)| peer.info.is_outbound);
         let useless = outbound()
             .filter_map(|(connection, peer)| Some((connection, find_replacement_reason(peer, need)?)));
         let mut replaced =
@@ -122,28 +129,28 @@ impl PeerDemand {
             && replaced.is_empty()
         {
             let idle = outbound().filter(|(_, peer)| {
-                peer.is_idle() && peer.speed.seconds_per_byte > context.peers.typical.seconds_per_byte
+                peer.is_idle() && peer.speed.seconds_per_byte > fetcher.peers.typical.seconds_per_byte
             });
             let slowest = idle.max_by_key(|(_, peer)| peer.speed.seconds_per_byte.to_bits());
             replaced.extend(slowest.map(|(connection, _)| (connection, "is slow")));
         }
         for (connection, reason) in replaced {
-            context.peering.drop_peer(context.now, connection, reason, &mut context.actions);
+            peering.drop_peer(node.now, connection, reason, actions);
         }
     }
 }
 
 /// The link's window admits more senders only while they raise the rate, so the connections follow the senders.
 /// Where joiners fill the servers, a further connection would only take from another joiner.
-fn count_useful_connections(context: &Context, first_epoch: u64) -> usize {
-    let epoch_count = context.local.get_epoch_count().saturating_sub(first_epoch);
-    let droplet_count = epoch_count * u64::from(context.config.coding.symbol_count);
+fn count_useful_connections(node: &NodeState, fetcher: &Fetcher, first_epoch: u64) -> usize {
+    let epoch_count = node.local.get_epoch_count().saturating_sub(first_epoch);
+    let droplet_count = epoch_count * u64::from(node.config.coding.symbol_count);
     let max_count = MIN_REBUILD_OUTBOUND_COUNT as u64 + droplet_count / DROPLETS_PER_CONNECTION;
-    if context.requests.is_link_limited() || context.peers.are_loaded() {
+    if fetcher.requests.is_link_limited() || fetcher.peers.are_loaded() {
         return MIN_REBUILD_OUTBOUND_COUNT;
     }
     let senders =
-        context.peers.iter().filter(|(_, peer)| !peer.is_idle() && peer.is_reliable(context.get_time()));
+        fetcher.peers.iter().filter(|(_, peer)| !peer.is_idle() && peer.is_reliable(node.get_time()));
     MIN_REBUILD_OUTBOUND_COUNT.max((CONNECTIONS_PER_SENDER * senders.count() as u64).min(max_count) as usize)
 }
 

@@ -8,7 +8,7 @@ use crate::durability::{Drain, DrainStatus};
 impl Protocol {
     /// Takes the store's durable mark. Clearing it ends a drain.
     pub fn set_leaving(&mut self, is_leaving: bool) {
-        self.context.peering.set_leaving(self.context.now, is_leaving, &mut self.context.actions);
+        self.peering.set_leaving(self.node.now, is_leaving, &mut self.actions);
         self.drain.take_if(|_| !is_leaving);
         self.apply_peer_changes();
         self.is_pass_due = true;
@@ -19,16 +19,21 @@ impl Protocol {
     /// An unfinished drain to the same successors continues.
     pub fn start_drain(&mut self, successors: Vec<Vec<SocketAddr>>) {
         self.set_leaving(true);
-        self.drain.take_if(|drain| drain.successors != successors || drain.is_drained(&self.context));
-        self.drain.get_or_insert_with(|| Drain::new(&mut self.context, successors));
+        self.drain.take_if(|drain| {
+            drain.successors != successors || drain.is_drained(&self.node, &self.peering, &self.fetcher)
+        });
+        self.drain.get_or_insert_with(|| Drain::new(&mut self.node, &mut self.peering, successors));
     }
 
     /// How far the drain has come. Only successors that are connected now count.
     pub fn get_drain_status(&self) -> DrainStatus {
-        let is_leaving = self.context.peering.is_leaving();
-        let is_drained = self.drain.as_ref().is_some_and(|drain| drain.is_drained(&self.context));
+        let is_leaving = self.peering.is_leaving();
+        let is_drained = self
+            .drain
+            .as_ref()
+            .is_some_and(|drain| drain.is_drained(&self.node, &self.peering, &self.fetcher));
         let missing = match &self.drain {
-            Some(drain) if !is_drained => drain.list_missing(&self.context),
+            Some(drain) if !is_drained => drain.list_missing(&self.peering, &self.fetcher),
             None if is_leaving => vec!["the node has restarted; run `cistern drain` again".to_owned()],
             _ => Vec::new(),
         };

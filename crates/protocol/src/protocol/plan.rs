@@ -101,32 +101,31 @@ impl Planner {
 
 impl Protocol {
     pub(super) fn review_plan(&mut self) {
-        let context = &self.context;
-        let is_joining = match context.verified_bytes {
-            0 => !context.requests.is_empty() || self.headers.is_checking_tips(context),
+        let Self { node, fetcher, .. } = &*self;
+        let is_joining = match fetcher.verified_bytes {
+            0 => !fetcher.requests.is_empty() || self.headers.is_checking_tips(node, fetcher),
             _ => self.is_joining(),
         };
         // A dry run downloads nothing after the manifests, so its rate is that of the whole run.
-        if !(is_joining && context.config.join.is_dry_run) {
-            self.planner.add_sample(context.get_time(), context.verified_bytes, is_joining);
+        if !(is_joining && node.config.join.is_dry_run) {
+            self.planner.add_sample(node.get_time(), fetcher.verified_bytes, is_joining);
         }
         if self.manifests.join.has_headers
             && std::mem::take(&mut self.planner.is_disk_check_due)
             && let Err(cause) = self.compute_plan(JoinMethod::Wait, "").check_disk_space()
         {
-            self.context.actions.push(Action::Halt(cause));
+            self.actions.push(Action::Halt(cause));
         }
     }
 
     /// A node that has been ready joins again once it lacks more than the newest epoch.
     fn is_joining(&self) -> bool {
-        !self.retention.has_joined
-            || self.count_remaining_bytes() > 2 * self.context.config.coding.epoch_bytes
+        !self.retention.has_joined || self.count_remaining_bytes() > 2 * self.node.config.coding.epoch_bytes
     }
 
     /// Returns `None` before the headers and the choice of a method, and after the join.
     pub(super) fn get_plan(&self) -> Option<JoinPlan> {
-        let (join, config) = (&self.manifests.join, &self.context.config);
+        let (join, config) = (&self.manifests.join, &self.node.config);
         if !join.has_headers || !self.is_joining() && !config.join.is_dry_run {
             return None;
         }
@@ -154,21 +153,21 @@ impl Protocol {
     }
 
     fn compute_plan(&self, method: JoinMethod, reason: &str) -> JoinPlan {
-        let (context, local) = (&self.context, &self.context.local);
+        let (node, fetcher, local) = (&self.node, &self.fetcher, &self.node.local);
         let missing_epochs = RangeSet::from_iter(local.get_missing_slices());
         let copied_epochs = self.manifests.join.get_deferred_epochs() & &missing_epochs;
         let manifest_gaps =
             copied_epochs.iter().flat_map(|epochs| local.get_inventory().manifest_epochs.gaps(epochs));
         let manifest_bytes = manifest_gaps.map(|gap| gap.end - gap.start).sum::<u64>()
-            * u64::from(context.config.coding.slice_count)
+            * u64::from(node.config.coding.slice_count)
             * SLICE_HASH_BYTES as u64;
-        let copied_bytes = context
+        let copied_bytes = node
             .count_slice_bytes(&copied_epochs)
-            .saturating_sub(self.manifests.join.count_unstored_bytes(context));
+            .saturating_sub(self.manifests.join.count_unstored_bytes(node));
         // An unsaved epoch that the node awaits raw is either among the rebuilt ones, or comes after its copy.
         let whole_bytes =
             (self.count_remaining_bytes().saturating_sub(local.count_body_bytes(&copied_epochs)))
-                .max(self.retention.count_awaited_epochs(context) * context.config.coding.epoch_bytes);
+                .max(self.retention.count_awaited_epochs(node) * node.config.coding.epoch_bytes);
         let held_bytes = local
             .iter_partial_raw_epochs()
             .filter(|&epoch| !self.rebuild.has_fetch(epoch))
@@ -179,13 +178,13 @@ impl Protocol {
             });
         let whole_bytes = whole_bytes.saturating_sub(held_bytes.sum());
         let download_bytes = copied_bytes + manifest_bytes + whole_bytes + self.estimate_tail_bytes();
-        let bytes_per_s = self.planner.measure_bytes_per_s(context.get_time(), context.verified_bytes);
+        let bytes_per_s = self.planner.measure_bytes_per_s(node.get_time(), fetcher.verified_bytes);
         JoinPlan {
             method,
             reason: reason.to_owned(),
             download_bytes,
-            kept_bytes: context.count_slice_bytes(&missing_epochs) + manifest_bytes,
-            free_disk_bytes: context.config.join.free_disk_bytes,
+            kept_bytes: node.count_slice_bytes(&missing_epochs) + manifest_bytes,
+            free_disk_bytes: node.config.join.free_disk_bytes,
             bytes_per_s,
             time_left_s: (bytes_per_s > 0 && method != JoinMethod::Wait)
                 .then(|| download_bytes.div_ceil(bytes_per_s)),
@@ -194,7 +193,7 @@ impl Protocol {
 
     /// The missing bodies after the last sealed epoch, at that epoch's mean size.
     fn estimate_tail_bytes(&self) -> u64 {
-        let local = &self.context.local;
+        let local = &self.node.local;
         let Some(epoch) = local.get_epoch(local.get_epoch_count().saturating_sub(1)) else { return 0 };
         let heights = local.get_unsealed_sync_heights();
         let missing_count: u64 =

@@ -21,7 +21,7 @@ const TAIL_ALARM_EPOCH_COUNT: u64 = 3;
 impl Protocol {
     /// The node's state at `now`. Readiness is computed anew at each call.
     pub fn get_status(&self, now: Now) -> Status {
-        let local = &self.context.local;
+        let local = &self.node.local;
         let inventory = local.get_inventory();
         let epoch_count = local.get_epoch_count();
         let count_prefix =
@@ -33,7 +33,7 @@ impl Protocol {
             (self.streams.get_unavailable_output_height()).or(self.missing_watch.get_unavailable_height());
         let unverified_output_bytes = self.streams.get_unverified_output_bytes();
         let not_ready_reason = match unverified_output_bytes {
-            _ if self.context.peering.is_leaving() => {
+            _ if self.peering.is_leaving() => {
                 Some("the node is leaving; `cistern drain --cancel` ends that".to_owned())
             }
             0 => self
@@ -56,7 +56,7 @@ impl Protocol {
         let copied_epochs = &(&unverified_epochs & &inventory.slice_epochs) & &inventory.manifest_epochs;
         let history_verification = if local.get_tip().is_none()
             || copied_epochs != unverified_epochs
-            || !self.certificates.is_complete(&self.context)
+            || !self.certificates.is_complete(&self.node, &self.peering, &self.fetcher)
         {
             HistoryVerification::Incomplete
         } else if copied_epochs.is_empty() {
@@ -64,9 +64,9 @@ impl Protocol {
         } else {
             HistoryVerification::Manifests
         };
-        let unsaved_epoch_count = self.retention.count_unsaved_epochs(&self.context);
+        let unsaved_epoch_count = self.retention.count_unsaved_epochs(&self.node);
         let uncertified_height =
-            local.certificates.first_missing_height.filter(|_| self.context.config.enforces_schedule());
+            local.certificates.first_missing_height.filter(|_| self.node.config.enforces_schedule());
         let saved_epoch_count = count_prefix(&inventory.saved_epochs)
             .min(uncertified_height.map_or(u64::MAX, |height| local.find_epoch(height)));
         Status {
@@ -90,30 +90,30 @@ impl Protocol {
             copied_epoch_count: copied_epochs.into_iter().map(count_epochs).sum(),
             manifest_epoch_count: inventory.manifest_epochs.iter().cloned().map(count_epochs).sum(),
             manifest_key_alarm: describe_key_alarm(inventory),
-            slice_id: self.context.slice,
+            slice_id: self.node.slice,
             sealed_epoch_count: epoch_count,
             slice_epoch_count: epoch_count
                 - inventory.slice_epochs.gaps(&(0..epoch_count)).map(|gap| gap.end - gap.start).sum::<u64>(),
             missing_slice_count: missing_slices.iter().map(|gap| gap.end - gap.start).sum(),
-            unverified_epoch_count: list_unverified_epochs(&self.context).into_iter().map(count_epochs).sum(),
+            unverified_epoch_count: list_unverified_epochs(&self.node).into_iter().map(count_epochs).sum(),
             unsaved_epoch_count,
             tail_alarm: self.describe_tail_alarm(unsaved_epoch_count),
             sealed_bytes: local.get_bytes_before(epoch_count),
             remaining_bytes: self.count_remaining_bytes(),
             join_plan: self.get_plan(),
-            is_slice_provisional: self.context.is_provisional(),
-            verified_bytes: self.context.verified_bytes,
+            is_slice_provisional: self.node.is_provisional(),
+            verified_bytes: self.fetcher.verified_bytes,
             unverified_output_bytes,
             is_output_blocked: self.streams.is_output_blocked(now.monotonic),
-            is_checking_tips: self.headers.is_checking_tips(&self.context),
-            is_comparing_branches: forks::is_comparing_branches(&self.context)
-                || has_unmatched_longer_chain(&self.context),
+            is_checking_tips: self.headers.is_checking_tips(&self.node, &self.fetcher),
+            is_comparing_branches: forks::is_comparing_branches(&self.fetcher)
+                || has_unmatched_longer_chain(&self.node, &self.fetcher),
             output_refusal: self.find_output_refusal(),
-            local_error: (self.context.get_local_error(now.monotonic).map(ToString::to_string))
+            local_error: (self.fetcher.get_local_error(now.monotonic).map(ToString::to_string))
                 .or_else(|| self.describe_reserve_stop()),
             certificates: local.certificates.status,
-            coverage: self.coverage.get_status(&self.context),
-            peering: self.context.peering.get_status(),
+            coverage: self.coverage.get_status(&self.node),
+            peering: self.peering.get_status(),
         }
     }
 
@@ -123,9 +123,9 @@ impl Protocol {
     }
 
     fn find_output_refusal(&self) -> Option<String> {
-        let next_height = self.context.local.get_next_height();
+        let next_height = self.node.local.get_next_height();
         let cause = self.streams.get_output_refusal(next_height)?;
-        let max_next_height = self.context.peers.iter().map(|(_, peer)| peer.get_next_height()).max();
+        let max_next_height = self.fetcher.peers.iter().map(|(_, peer)| peer.get_next_height()).max();
         (max_next_height == Some(next_height)).then(|| cause.to_owned())
     }
 
@@ -138,17 +138,17 @@ impl Protocol {
     }
 
     fn describe_awaited_epochs(&self) -> Option<String> {
-        let epoch_count = self.retention.count_awaited_epochs(&self.context);
+        let epoch_count = self.retention.count_awaited_epochs(&self.node);
         (epoch_count > 0)
             .then(|| format!("{epoch_count} unsaved epochs, which peers keep raw, are not stored raw yet"))
     }
 
     /// Whether the node holds all history in the form that it must, and is at the tip.
     pub(super) fn has_finished_join(&self) -> bool {
-        let local = &self.context.local;
+        let local = &self.node.local;
         local.get_missing_slices().is_empty()
-            && self.retention.count_awaited_epochs(&self.context) == 0
-            && self.check_readiness(self.context.now, local.get_first_missing_height().checked_sub(1)).is_ok()
+            && self.retention.count_awaited_epochs(&self.node) == 0
+            && self.check_readiness(self.node.now, local.get_first_missing_height().checked_sub(1)).is_ok()
     }
 
     fn describe_tail_alarm(&self, unsaved_epoch_count: u64) -> Option<String> {
@@ -165,34 +165,34 @@ impl Protocol {
             format!(
                 "{unsaved_epoch_count} sealed epochs are kept raw, because the node has not found dialable holders \
                  of {} distinct slices, and one more for each duplicate; its disk use grows at the full rate of the chain",
-                self.context.config.coding.min_saved_slices
+                self.node.config.coding.min_saved_slices
             )
         })
     }
 
     /// Whether the node would not be ready even with every certified block delivered.
     pub(super) fn is_tip_stale(&self) -> bool {
-        let (now, tip) = (self.context.now, self.context.local.get_tip());
+        let (now, tip) = (self.node.now, self.node.local.get_tip());
         tip.is_some_and(|tip| {
             self.readiness.is_stale(now.monotonic, || self.check_readiness(now, Some(tip.height)))
         })
     }
 
     fn check_readiness(&self, now: Now, delivered_height: Option<u64>) -> Result<(), String> {
-        let tip = self.context.local.get_tip();
+        let tip = self.node.local.get_tip();
         // The true tip is at most (now - timestamp) / interval past the certified tip, and the delivered
         // block is a known number of blocks before that. This timestamp expresses the sum as one bound.
         let delivered = tip.zip(delivered_height).map(|(tip, height)| {
-            let lag_ms = (tip.height - height).saturating_mul(self.context.config.block_interval_ms);
+            let lag_ms = (tip.height - height).saturating_mul(self.node.config.block_interval_ms);
             (height, tip.timestamp_ms.saturating_sub(lag_ms))
         });
-        self.readiness.check(&self.context, now, delivered, self.expects_peers)
+        self.readiness.check(&self.node, &self.peering, now, delivered, self.expects_peers)
     }
 
     pub(super) fn count_remaining_bytes(&self) -> u64 {
-        let local = &self.context.local;
+        let local = &self.node.local;
         let mut epochs: RangeSet<u64> = local.get_missing_slices().into_iter().collect();
-        epochs.extend(list_unverified_epochs(&self.context));
+        epochs.extend(list_unverified_epochs(&self.node));
         if let Some(heights) = self.streams.get_output_heights().filter(|heights| !heights.is_empty()) {
             epochs.insert(local.find_epoch(heights.start)..local.find_epoch(heights.end - 1) + 1);
         }

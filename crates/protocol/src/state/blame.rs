@@ -10,8 +10,11 @@ use std::time::Duration;
 use cistern_code::statement::Refutation;
 use cistern_code::{DropletId, SLICE_DROPLET_COUNT};
 
-use super::context::Context;
+use super::fetcher::Fetcher;
+use super::node::NodeState;
 use crate::peers::PeerInfo;
+use crate::peers::Peering;
+use crate::wire::event::Actions;
 use crate::wire::ids::{ConnectionId, PeerKey};
 use crate::wire::manifest_job::CopyId;
 
@@ -52,54 +55,85 @@ impl Blame {
 
 /// Acts on a droplet of `epoch` that the headers prove false. Without `droplet`, it is one of the sender's slice.
 pub(crate) fn blame_false_droplet(
-    context: &mut Context,
+    node: &NodeState,
+    peering: &mut Peering,
+    fetcher: &mut Fetcher,
+    actions: &mut Actions,
     (source, epoch): (ConnectionId, u64),
     droplet: Option<DropletId>,
     reason: String,
 ) {
     // A copier verifies slot 0 against the headers, and never copies a repair droplet.
     let is_copyable = droplet.is_none_or(|droplet| (1..SLICE_DROPLET_COUNT).contains(&droplet.slot));
-    if !is_copyable || !context.peers.may_have_key_copy(source, epoch) {
-        return context.ban_sender(source, reason);
+    if !is_copyable || !fetcher.peers.may_have_key_copy(source, epoch) {
+        return fetcher.ban_sender(node, peering, actions, source, reason);
     }
-    let announced_slice = context.peers.get(source).map(|peer| peer.announcement.slice);
+    let announced_slice = fetcher.peers.get(source).map(|peer| peer.announcement.slice);
     let slice = droplet.map(|droplet| droplet.slice).or(announced_slice);
-    context.blame.suspected_slice = slice.map(|slice| Refutation { epoch, slice });
-    drop_source(context, source, &reason);
+    fetcher.blame.suspected_slice = slice.map(|slice| Refutation { epoch, slice });
+    drop_source(node, peering, fetcher, actions, source, &reason);
 }
 
 /// Drops a source whose response differs from a manifest of the keys.
-pub(crate) fn record_mismatch(context: &mut Context, source: ConnectionId, copy: CopyId, slot: Option<u32>) {
-    if !context.peers.may_have_key_copy(source, copy.epoch)
-        && let Some(peer) = context.peers.find_sender(source).cloned()
+pub(crate) fn record_mismatch(
+    node: &NodeState,
+    peering: &mut Peering,
+    fetcher: &mut Fetcher,
+    actions: &mut Actions,
+    source: ConnectionId,
+    copy: CopyId,
+    slot: Option<u32>,
+) {
+    if !fetcher.peers.may_have_key_copy(source, copy.epoch)
+        && let Some(peer) = fetcher.peers.find_sender(source).cloned()
     {
-        push_bounded(&mut context.blame.mismatches, Mismatch { peer, copy, slot });
+        push_bounded(&mut fetcher.blame.mismatches, Mismatch { peer, copy, slot });
     }
-    drop_source(context, source, &format!("differs from the manifest of epoch {}", copy.epoch));
+    drop_source(
+        node,
+        peering,
+        fetcher,
+        actions,
+        source,
+        &format!("differs from the manifest of epoch {}", copy.epoch),
+    );
 }
 
 /// Bans the sources that differed from what the headers have now confirmed: one `slot` of `copy`, or all of it.
-pub(crate) fn ban_mismatched_sources(context: &mut Context, copy: CopyId, slot: Option<u32>) {
-    let Context { now, blame, peering, actions, .. } = context;
-    blame.mismatches.retain(|mismatch| {
+pub(crate) fn ban_mismatched_sources(
+    node: &NodeState,
+    peering: &mut Peering,
+    fetcher: &mut Fetcher,
+    actions: &mut Actions,
+    copy: CopyId,
+    slot: Option<u32>,
+) {
+    fetcher.blame.mismatches.retain(|mismatch| {
         let is_lie = mismatch.copy == copy && (slot.is_none() || slot == mismatch.slot);
         if is_lie {
             let reason = format!("sent a false copy (epoch {}, slice {})", copy.epoch, copy.slice);
-            peering.ban_peer(*now, &mismatch.peer, reason, actions);
+            peering.ban_peer(node.now, &mismatch.peer, reason, actions);
         }
         !is_lie
     });
 }
 
-fn drop_source(context: &mut Context, source: ConnectionId, reason: &str) {
-    let now = context.get_time();
+fn drop_source(
+    node: &NodeState,
+    peering: &mut Peering,
+    fetcher: &mut Fetcher,
+    actions: &mut Actions,
+    source: ConnectionId,
+    reason: &str,
+) {
+    let now = node.get_time();
     if let Some(peer) =
-        context.peers.find_sender(source).filter(|peer| !context.blame.is_dropped(now, peer.key))
+        fetcher.peers.find_sender(source).filter(|peer| !fetcher.blame.is_dropped(now, peer.key))
     {
         tracing::debug!(key = %peer.key, address = %peer.address, reason, "dropped a source");
-        push_bounded(&mut context.blame.dropped_sources, (now + DROP_DURATION, peer.key, peer.address.ip()));
+        push_bounded(&mut fetcher.blame.dropped_sources, (now + DROP_DURATION, peer.key, peer.address.ip()));
     }
-    context.peering.drop_peer(context.now, source, reason, &mut context.actions);
+    peering.drop_peer(node.now, source, reason, actions);
 }
 
 fn push_bounded<T>(records: &mut VecDeque<T>, record: T) {

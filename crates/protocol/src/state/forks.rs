@@ -6,8 +6,11 @@
 
 use std::time::Duration;
 
-use super::context::Context;
+use super::fetcher::Fetcher;
+use super::node::NodeState;
 use crate::fetch::{BranchSearch, ForkCheck, Need, Peer, Priority, Requester};
+use crate::peers::Peering;
+use crate::wire::event::Actions;
 use crate::wire::ids::ConnectionId;
 use crate::wire::job::{Job, JobError};
 use crate::wire::message::{Request, Tip};
@@ -21,116 +24,143 @@ const BAN_TIMEOUT: Duration = Duration::from_secs(10);
 const ESTIMATED_RESPONSE_BYTES: u64 = 64;
 
 /// Takes the next step for `connection`. Its claimed tip is compared once the local chain has reached that height.
-pub(crate) fn check_tip(context: &mut Context, connection: ConnectionId) {
-    let (now, Some(peer)) = (context.now.monotonic, context.peers.get_mut(connection)) else { return };
+pub(crate) fn check_tip(
+    node: &NodeState,
+    peering: &mut Peering,
+    fetcher: &mut Fetcher,
+    actions: &mut Actions,
+    connection: ConnectionId,
+) {
+    let (now, Some(peer)) = (node.now.monotonic, fetcher.peers.get_mut(connection)) else { return };
     let is_answered = peer.fork_check == ForkCheck::Answered;
     if let Some((_, reason)) = peer.pending_ban.take_if(|ban| is_answered || now >= ban.0) {
         end_check(peer);
-        context.ban_sender(connection, reason);
-    } else if peer.fork_check == ForkCheck::Conflicting && context.peering.is_peer_halted(connection) {
-        context.peering.drop_peer(
-            context.now,
-            connection,
-            "is on another certified branch",
-            &mut context.actions,
-        );
+        fetcher.ban_sender(node, peering, actions, connection, reason);
+    } else if peer.fork_check == ForkCheck::Conflicting && peering.is_peer_halted(connection) {
+        peering.drop_peer(node.now, connection, "is on another certified branch", actions);
     } else if matches!(peer.fork_check, ForkCheck::Due(due_at) if now >= due_at) {
-        request_header(context, connection);
+        request_header(node, fetcher, actions, connection);
     } else if let ForkCheck::Idle { matched_tip, retry_at } = &mut peer.fork_check
-        && let Some(tip) = peer.announcement.tip.filter(|tip| tip.height < context.local.get_next_height())
+        && let Some(tip) = peer.announcement.tip.filter(|tip| tip.height < node.local.get_next_height())
         && *matched_tip != Some(tip)
     {
-        if context.local.get_tip() == Some(tip) {
+        if node.local.get_tip() == Some(tip) {
             *matched_tip = Some(tip);
         } else if now >= *retry_at && (matched_tip.is_none() || peer.is_responsive(now)) {
             peer.fork_check = ForkCheck::Comparing;
-            context.actions.run_job(Job::CompareTip { source: connection, tip });
+            actions.run_job(Job::CompareTip { source: connection, tip });
         }
     }
 }
 
-pub(crate) fn check_all_tips(context: &mut Context) {
-    let connections = Vec::from_iter(context.peers.iter().map(|(connection, _)| connection));
-    connections.into_iter().for_each(|connection| check_tip(context, connection));
+pub(crate) fn check_all_tips(
+    node: &NodeState,
+    peering: &mut Peering,
+    fetcher: &mut Fetcher,
+    actions: &mut Actions,
+) {
+    let connections = Vec::from_iter(fetcher.peers.iter().map(|(connection, _)| connection));
+    connections.into_iter().for_each(|connection| check_tip(node, peering, fetcher, actions, connection));
 }
 
 /// Whether a peer's branch may differ from the local one, and its header has not decided that yet.
-pub(crate) fn is_comparing_branches(context: &Context) -> bool {
-    context.peers.iter().any(|(_, peer)| {
+pub(crate) fn is_comparing_branches(fetcher: &Fetcher) -> bool {
+    fetcher.peers.iter().any(|(_, peer)| {
         matches!(peer.fork_check, ForkCheck::Comparing | ForkCheck::Due(_) | ForkCheck::Requested(_))
     })
 }
 
 /// Sends `evidence` to each peer, present or future, that is not known to hold its first header.
-pub(crate) fn send_evidence(context: &mut Context, evidence: &ForkEvidence) {
-    context.peering.set_own_evidence(evidence);
-    for (connection, peer) in context.peers.iter() {
+pub(crate) fn send_evidence(
+    peering: &mut Peering,
+    fetcher: &Fetcher,
+    actions: &mut Actions,
+    evidence: &ForkEvidence,
+) {
+    peering.set_own_evidence(evidence);
+    for (connection, peer) in fetcher.peers.iter() {
         if !matches!(peer.fork_check, ForkCheck::Idle { matched_tip: Some(tip), .. } if tip.height >= evidence.first_height)
         {
-            context.peering.send_own_evidence(connection, &mut context.actions);
+            peering.send_own_evidence(connection, actions);
         }
     }
 }
 
-pub(crate) fn handle_comparison(context: &mut Context, source: ConnectionId, tip: Tip, is_different: bool) {
-    let peer = context.peers.get_mut(source).filter(|peer| peer.fork_check == ForkCheck::Comparing);
-    let (now, Some(peer)) = (context.now.monotonic, peer) else { return };
+pub(crate) fn handle_comparison(
+    node: &NodeState,
+    fetcher: &mut Fetcher,
+    actions: &mut Actions,
+    source: ConnectionId,
+    tip: Tip,
+    is_different: bool,
+) {
+    let peer = fetcher.peers.get_mut(source).filter(|peer| peer.fork_check == ForkCheck::Comparing);
+    let (now, Some(peer)) = (node.now.monotonic, peer) else { return };
     if is_different || peer.pending_ban.is_some() {
         peer.fork_check = ForkCheck::Due(now);
-        request_header(context, source);
+        request_header(node, fetcher, actions, source);
     } else {
         peer.fork_check = ForkCheck::Idle { matched_tip: Some(tip), retry_at: now + COMPARISON_INTERVAL };
     }
 }
 
 /// Requests the last header that both the local chain and that of `connection` have, or the next one of a search.
-fn request_header(context: &mut Context, connection: ConnectionId) {
-    let Some(peer) = context.peers.get_mut(connection) else { return };
-    let common_height = peer.get_next_height().min(context.local.get_next_height()).checked_sub(1);
+fn request_header(node: &NodeState, fetcher: &mut Fetcher, actions: &mut Actions, connection: ConnectionId) {
+    let Some(peer) = fetcher.peers.get_mut(connection) else { return };
+    let common_height = peer.get_next_height().min(node.local.get_next_height()).checked_sub(1);
     let Some(height) = peer.branch_search.map(|search| search.probe_height).or(common_height) else { return };
     // The engine sends nothing to a peer with either of these.
     let (pending_ban, branch_search) = (peer.pending_ban.take(), peer.branch_search.take());
     let request = Request::Headers { heights: height..height + 1 };
     let need = Need::new(Requester::ForkCheck, Priority::Urgent, request, ESTIMATED_RESPONSE_BYTES);
-    let is_sent = context.get_engine().fetch_from(need, connection).is_some();
-    let peer = context.peers.get_mut(connection).expect("a request removes no peer");
+    let is_sent = fetcher.get_engine(node, actions).fetch_from(need, connection).is_some();
+    let peer = fetcher.peers.get_mut(connection).expect("a request removes no peer");
     (peer.pending_ban, peer.branch_search) = (pending_ban, branch_search);
     if is_sent {
         peer.fork_check = ForkCheck::Requested(height);
     }
 }
 
-pub(crate) fn handle_refusal(context: &mut Context, connection: ConnectionId) {
-    if let Some(peer) = context.peers.get_mut(connection)
+pub(crate) fn handle_refusal(node: &NodeState, fetcher: &mut Fetcher, connection: ConnectionId) {
+    if let Some(peer) = fetcher.peers.get_mut(connection)
         && matches!(peer.fork_check, ForkCheck::Requested(_))
     {
-        peer.fork_check = ForkCheck::Due(context.now.monotonic + COMPARISON_INTERVAL);
+        peer.fork_check = ForkCheck::Due(node.now.monotonic + COMPARISON_INTERVAL);
     }
 }
 
 /// A liar does not escape its ban by disconnecting.
-pub(crate) fn handle_left(context: &mut Context, connection: ConnectionId) {
-    if let Some(peer) = context.peers.get_mut(connection) {
+pub(crate) fn handle_left(
+    node: &NodeState,
+    peering: &mut Peering,
+    fetcher: &mut Fetcher,
+    actions: &mut Actions,
+    connection: ConnectionId,
+) {
+    if let Some(peer) = fetcher.peers.get_mut(connection) {
         peer.fork_check = ForkCheck::Answered;
     }
-    check_tip(context, connection);
+    check_tip(node, peering, fetcher, actions, connection);
 }
 
 /// Takes the verdict on any headers from `source`, which were requested from `first_height` on.
 pub(crate) fn handle_verdict(
-    context: &mut Context,
+    node: &NodeState,
+    peering: &mut Peering,
+    fetcher: &mut Fetcher,
+    actions: &mut Actions,
     source: ConnectionId,
     first_height: u64,
     result: &Result<(), JobError>,
 ) {
-    let Some(peer) = context.peers.get_mut(source) else { return };
+    let Some(peer) = fetcher.peers.get_mut(source) else { return };
     let is_requested = peer.fork_check == ForkCheck::Requested(first_height);
-    advance_check(peer, context.now.monotonic, first_height, result);
+    advance_check(peer, node.now.monotonic, first_height, result);
     if is_requested && let Err(JobError::UncertifiedConflict { held_headers: Some(evidence), .. }) = result {
         // The retired validators may be the current ones of the peer, whose own search may end after the ban.
-        context.peering.send_evidence(source, evidence, &mut context.actions);
+        peering.send_evidence(source, evidence, actions);
     }
-    check_tip(context, source);
+    check_tip(node, peering, fetcher, actions, source);
 }
 
 fn advance_check(peer: &mut Peer, now: Duration, first_height: u64, result: &Result<(), JobError>) {
@@ -196,19 +226,26 @@ fn continue_search(peer: &mut Peer, mut search: BranchSearch) {
 }
 
 /// Returns whether a fork may explain the false data of `connection`. [`check_tip`] then bans it if none does.
-pub(crate) fn defer_ban(context: &mut Context, connection: ConnectionId, reason: &str) -> bool {
-    let (now, Some(peer)) = (context.now.monotonic, context.peers.get_mut(connection)) else { return false };
+pub(crate) fn defer_ban(
+    node: &NodeState,
+    peering: &mut Peering,
+    fetcher: &mut Fetcher,
+    actions: &mut Actions,
+    connection: ConnectionId,
+    reason: &str,
+) -> bool {
+    let (now, Some(peer)) = (node.now.monotonic, fetcher.peers.get_mut(connection)) else { return false };
     let tip = peer.announcement.tip;
     match peer.fork_check {
         ForkCheck::Conflicting => return true,
         _ if peer.branch_search.is_some() => return true,
         ForkCheck::Answered => return false,
-        _ if tip.zip(context.local.get_tip()).is_none_or(|(claimed, held)| claimed == held) => return false,
+        _ if tip.zip(node.local.get_tip()).is_none_or(|(claimed, held)| claimed == held) => return false,
         ForkCheck::Idle { matched_tip, .. } if matched_tip == tip => return false,
         ForkCheck::Idle { .. } => peer.fork_check = ForkCheck::Due(now),
         _ => {}
     }
     peer.pending_ban.get_or_insert_with(|| (now + BAN_TIMEOUT, reason.to_owned()));
-    check_tip(context, connection);
+    check_tip(node, peering, fetcher, actions, connection);
     true
 }

@@ -4,11 +4,14 @@ use std::collections::BTreeMap;
 
 use cistern_code::{DropletId, SLICE_DROPLET_COUNT};
 
-use super::context::Context;
+use super::fetcher::Fetcher;
 use super::local::LocalChain;
+use super::node::NodeState;
 use crate::fetch::Peer;
+use crate::peers::Peering;
 use crate::peers::ReachedPeer;
 use crate::saved_rule::{Holder, Response, SavedRule, Verdict};
+use crate::wire::event::Actions;
 use crate::wire::ids::{ConnectionId, PeerKey};
 use crate::wire::job::Job;
 use crate::wire::message::Announcement;
@@ -17,13 +20,13 @@ use crate::wire::record::PeerRecord;
 /// The holders that sent a correct sample of one epoch.
 pub(crate) type VerifiedHolders = BTreeMap<PeerKey, Holder>;
 
-pub(crate) fn is_dialable(context: &Context, peer: &Peer) -> bool {
-    peer.info.is_outbound || context.peering.is_dialable(peer.info.key)
+pub(crate) fn is_dialable(peering: &Peering, peer: &Peer) -> bool {
+    peer.info.is_outbound || peering.is_dialable(peer.info.key)
 }
 
 /// The holder that `peer` claims to be.
-pub(crate) fn describe_claim(context: &Context, peer: &Peer) -> Holder {
-    let is_responsive = is_dialable(context, peer) && !peer.is_suspect();
+pub(crate) fn describe_claim(peering: &Peering, peer: &Peer) -> Holder {
+    let is_responsive = is_dialable(peering, peer) && !peer.is_suspect();
     let response = if is_responsive { Response::Claimed } else { Response::Unresponsive };
     Holder { slice: peer.announcement.slice, ip: peer.info.address.ip(), response }
 }
@@ -41,8 +44,8 @@ pub(crate) struct CongestedHolders {
 }
 
 impl CongestedHolders {
-    pub(crate) fn record_peers(&mut self, context: &Context) {
-        for (_, peer) in context.peers.iter().filter(|(_, peer)| is_dialable(context, peer)) {
+    pub(crate) fn record_peers(&mut self, peering: &Peering, fetcher: &Fetcher) {
+        for (_, peer) in fetcher.peers.iter().filter(|(_, peer)| is_dialable(peering, peer)) {
             let holder = Holder {
                 slice: peer.info.slice,
                 ip: peer.info.address.ip(),
@@ -55,8 +58,8 @@ impl CongestedHolders {
         }
     }
 
-    pub(crate) fn list_holders(&self, context: &Context) -> Vec<Holder> {
-        let records = context.peering.iter_congested_records(context.now);
+    pub(crate) fn list_holders(&self, node: &NodeState, peering: &Peering) -> Vec<Holder> {
+        let records = peering.iter_congested_records(node.now);
         let mut holders =
             BTreeMap::from_iter(records.map(|record| (record.key, Some(describe_record(record)))));
         holders.extend(&self.peers);
@@ -65,21 +68,26 @@ impl CongestedHolders {
 }
 
 /// Whether `peer` may count toward a deletion: it is known to be a node, and no `rebuild`.
-pub(crate) fn is_permanent(context: &Context, peer: &Peer) -> bool {
-    !peer.is_provisional() && context.peering.is_permanent(peer.info.key)
+pub(crate) fn is_permanent(peering: &Peering, peer: &Peer) -> bool {
+    !peer.is_provisional() && peering.is_permanent(peer.info.key)
 }
 
 /// Takes the announcement that has arrived on `connection`.
-pub(crate) fn record_holdings(context: &mut Context, connection: ConnectionId) {
-    let Some(peer) = context.peers.get(connection) else { return };
-    let epoch_end = find_held_epoch_end(&context.local, peer);
-    context.peering.record_holdings(connection, epoch_end);
+pub(crate) fn record_holdings(
+    node: &NodeState,
+    peering: &mut Peering,
+    fetcher: &Fetcher,
+    connection: ConnectionId,
+) {
+    let Some(peer) = fetcher.peers.get(connection) else { return };
+    let epoch_end = find_held_epoch_end(&node.local, peer);
+    peering.record_holdings(connection, epoch_end);
     // An announcement can precede this node's headers.
     let does_either_lack_slices = peer.is_syncing()
-        || peer.announcement.slice_epochs.gaps(&(0..context.local.get_epoch_count())).next().is_some()
-        || context.local.get_tip().is_none()
-        || !context.local.get_missing_slices().is_empty();
-    context.peering.record_slice(connection, peer.announcement.slice, does_either_lack_slices);
+        || peer.announcement.slice_epochs.gaps(&(0..node.local.get_epoch_count())).next().is_some()
+        || node.local.get_tip().is_none()
+        || !node.local.get_missing_slices().is_empty();
+    peering.record_slice(connection, peer.announcement.slice, does_either_lack_slices);
 }
 
 /// The end of the epochs for which `peer` counts as a holder once it is disconnected.
@@ -102,11 +110,12 @@ fn find_held_epoch_end(local: &LocalChain, peer: &Peer) -> u64 {
 
 /// The former peers that are or may be holders of `epoch`, and that `is_listed` does not accept.
 pub(crate) fn iter_reached_holders(
-    context: &Context,
+    node: &NodeState,
+    peering: &Peering,
     epoch: u64,
     is_listed: impl Fn(&PeerKey) -> bool,
 ) -> impl Iterator<Item = Holder> {
-    let peers = context.peering.iter_reached_peers(context.now, epoch);
+    let peers = peering.iter_reached_peers(node.now, epoch);
     (peers.filter(move |peer| !is_listed(&peer.record.key)))
         .map(|peer| describe_reached_peer(&peer, peer.is_confirmed))
 }
@@ -119,62 +128,93 @@ pub(crate) fn describe_reached_peer(peer: &ReachedPeer, is_holder: bool) -> Hold
 
 /// Lists those of `verified` that are not banned, the other connected peers that announce `epoch`, and, if those may
 /// suffice, the former peers.
-pub(crate) fn list_holders(context: &Context, epoch: u64, verified: &VerifiedHolders) -> Vec<Holder> {
-    let claims = (context.peers.iter())
+pub(crate) fn list_holders(
+    node: &NodeState,
+    peering: &Peering,
+    fetcher: &Fetcher,
+    epoch: u64,
+    verified: &VerifiedHolders,
+) -> Vec<Holder> {
+    let claims = (fetcher.peers.iter())
         .filter(|(_, peer)| {
             peer.has_durable_slice(epoch)
                 && !peer.info.is_introduced
                 && !verified.contains_key(&peer.info.key)
         })
-        .map(|(_, peer)| describe_claim(context, peer));
-    let unbanned = verified.iter().filter(|(key, _)| !context.peering.is_banned(**key));
+        .map(|(_, peer)| describe_claim(peering, peer));
+    let unbanned = verified.iter().filter(|(key, _)| !peering.is_banned(**key));
     let mut holders = Vec::from_iter(
         unbanned.map(|(_, holder)| Holder { response: Response::Verified, ..*holder }).chain(claims),
     );
-    if holders.len() >= context.config.coding.min_saved_slices as usize {
-        holders.extend(iter_reached_holders(context, epoch, |key| verified.contains_key(key)));
+    if holders.len() >= node.config.coding.min_saved_slices as usize {
+        holders.extend(iter_reached_holders(node, peering, epoch, |key| verified.contains_key(key)));
     }
     holders
 }
 
 /// Whether the connected peers would not save `epoch` even if all of their claims were true.
-pub(crate) fn has_too_few_claims(context: &Context, epoch: u64, max_holders_per_subnet: u32) -> bool {
-    let rule = SavedRule { max_holders_per_subnet, ..context.config.get_saved_rule() };
-    let tally = rule.count_holders(&list_holders(context, epoch, &VerifiedHolders::new()));
+pub(crate) fn has_too_few_claims(
+    node: &NodeState,
+    peering: &Peering,
+    fetcher: &Fetcher,
+    epoch: u64,
+    max_holders_per_subnet: u32,
+) -> bool {
+    let rule = SavedRule { max_holders_per_subnet, ..node.config.get_saved_rule() };
+    let tally = rule.count_holders(&list_holders(node, peering, fetcher, epoch, &VerifiedHolders::new()));
     tally.get_verdict(&rule.coding) == Verdict::NotSaved
 }
 
 /// Whether only `max_holders_per_subnet` makes the claims of `epoch` too few.
-pub(crate) fn is_limited_by_subnet_cap(context: &Context, epoch: u64) -> bool {
-    !has_too_few_claims(context, epoch, u32::MAX)
-        && has_too_few_claims(context, epoch, context.config.max_holders_per_subnet)
+pub(crate) fn is_limited_by_subnet_cap(
+    node: &NodeState,
+    peering: &Peering,
+    fetcher: &Fetcher,
+    epoch: u64,
+) -> bool {
+    !has_too_few_claims(node, peering, fetcher, epoch, u32::MAX)
+        && has_too_few_claims(node, peering, fetcher, epoch, node.config.max_holders_per_subnet)
 }
 
 /// Returns whether `verified` prove that `epoch` is saved, and if so records the proof.
-pub(crate) fn record_holders(context: &mut Context, epoch: u64, verified: &VerifiedHolders) -> bool {
-    let holders = list_holders(context, epoch, verified);
-    let Some(proof) = context.config.get_saved_rule().prove_saved(epoch, &holders) else { return false };
+pub(crate) fn record_holders(
+    node: &mut NodeState,
+    peering: &Peering,
+    fetcher: &Fetcher,
+    actions: &mut Actions,
+    epoch: u64,
+    verified: &VerifiedHolders,
+) -> bool {
+    let holders = list_holders(node, peering, fetcher, epoch, verified);
+    let Some(proof) = node.config.get_saved_rule().prove_saved(epoch, &holders) else { return false };
     // Bodies that arrive later may restore an epoch that was lost meanwhile, and need a new proof.
-    if context.local.get_raw_epochs().contains(&epoch) {
-        context.proofs.insert(context.now.monotonic, proof);
+    if node.local.get_raw_epochs().contains(&epoch) {
+        node.proofs.insert(node.now.monotonic, proof);
     }
-    if !context.local.is_saved(epoch) {
-        context.actions.run_job(Job::MarkSaved(epoch..epoch + 1));
+    if !node.local.is_saved(epoch) {
+        actions.run_job(Job::MarkSaved(epoch..epoch + 1));
     }
     true
 }
 
 /// Takes the verified droplets of a complete rebuild of `epoch` as evidence. A rebuild can take hours, so only
 /// senders that are still connected count.
-pub(crate) fn record_rebuild(context: &mut Context, epoch: u64, sources: &[(ConnectionId, DropletId)]) {
+pub(crate) fn record_rebuild(
+    node: &mut NodeState,
+    peering: &Peering,
+    fetcher: &Fetcher,
+    actions: &mut Actions,
+    epoch: u64,
+    sources: &[(ConnectionId, DropletId)],
+) {
     // One stored symbol would pass as the plain copy, or as a repair droplet, which its holder chooses.
     let samples = sources.iter().filter(|(_, droplet)| (1..SLICE_DROPLET_COUNT).contains(&droplet.slot));
     let verified = samples.filter_map(|&(connection, droplet)| {
-        let peer = context
+        let peer = fetcher
             .peers
             .get(connection)
-            .filter(|peer| is_dialable(context, peer) && is_permanent(context, peer))?;
-        (peer.announcement.slice == droplet.slice).then(|| (peer.info.key, describe_claim(context, peer)))
+            .filter(|peer| is_dialable(peering, peer) && is_permanent(peering, peer))?;
+        (peer.announcement.slice == droplet.slice).then(|| (peer.info.key, describe_claim(peering, peer)))
     });
-    record_holders(context, epoch, &verified.collect());
+    record_holders(node, peering, fetcher, actions, epoch, &verified.collect());
 }

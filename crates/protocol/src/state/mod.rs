@@ -1,12 +1,13 @@
-//! The node's settings, and the state that all higher layers share through [`context::Context`].
+//! The node's settings, what it knows about itself, and what it has requested from peers.
 
 pub(crate) mod blame;
 pub(crate) mod certificates;
 pub(crate) mod config;
-pub(crate) mod context;
+pub(crate) mod fetcher;
 pub(crate) mod forks;
 pub(crate) mod holders;
 pub(crate) mod local;
+pub(crate) mod node;
 pub(crate) mod proofs;
 pub(crate) mod repair_lists;
 pub(crate) mod slice_backlog;

@@ -7,8 +7,10 @@ use std::collections::BTreeMap;
 
 use cistern_code::{DropletId, SLICE_DROPLET_COUNT};
 
-use super::context::Context;
+use super::fetcher::Fetcher;
+use super::node::NodeState;
 use crate::fetch::{Need, PendingRequest, Priority, Requester};
+use crate::wire::event::Actions;
 use crate::wire::ids::ConnectionId;
 use crate::wire::message::Request;
 
@@ -37,26 +39,31 @@ impl RepairLists {
 }
 
 /// Requests the missing lists of `epochs`, and forgets those of all other epochs.
-pub(crate) fn request_repair_lists(context: &mut Context, epochs: &[u64]) {
-    context.repair_lists.0.retain(|epoch, _| epochs.contains(epoch));
+pub(crate) fn request_repair_lists(
+    node: &NodeState,
+    fetcher: &mut Fetcher,
+    actions: &mut Actions,
+    epochs: &[u64],
+) {
+    fetcher.repair_lists.0.retain(|epoch, _| epochs.contains(epoch));
     let max_bytes = (MAX_REPAIR_DROPLET_COUNT * SLOT_BYTES) as u64;
     for &epoch in epochs {
         let need =
             Need::new(Requester::RepairLists, Priority::Urgent, Request::RepairList { epoch }, max_bytes);
-        for source in context.peers.list_connections(|peer| peer.announcement.repair_epochs.contains(&epoch))
+        for source in fetcher.peers.list_connections(|peer| peer.announcement.repair_epochs.contains(&epoch))
         {
-            if !context.repair_lists.0.entry(epoch).or_default().contains_key(&source) {
-                context.get_engine().fetch_from(need.clone(), source);
+            if !fetcher.repair_lists.0.entry(epoch).or_default().contains_key(&source) {
+                fetcher.get_engine(node, actions).fetch_from(need.clone(), source);
             }
         }
     }
 }
 
 /// Stores a response. It is only a claim, so malformed parts are ignored.
-pub(crate) fn store_repair_list(context: &mut Context, pending: &PendingRequest, payload: &[u8]) {
+pub(crate) fn store_repair_list(fetcher: &mut Fetcher, pending: &PendingRequest, payload: &[u8]) {
     let Request::RepairList { epoch } = pending.request else { return };
-    let lists = context.repair_lists.0.get_mut(&epoch);
-    let Some((lists, peer)) = lists.zip(context.peers.get(pending.connection)) else { return };
+    let lists = fetcher.repair_lists.0.get_mut(&epoch);
+    let Some((lists, peer)) = lists.zip(fetcher.peers.get(pending.connection)) else { return };
     let list = lists.entry(pending.connection).or_default();
     let slots = payload.as_chunks::<SLOT_BYTES>().0.iter().copied().map(u32::from_le_bytes);
     *list = (slots.filter(|&slot| slot >= SLICE_DROPLET_COUNT).take(MAX_REPAIR_DROPLET_COUNT))

@@ -9,7 +9,8 @@ use std::ops::Range;
 use cistern_ledger::CHECKPOINT_INTERVAL;
 use rangemap::RangeSet;
 
-use crate::state::context::Context;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
 use crate::wire::ids::ConnectionId;
 
 /// A response that the payload limit truncates links nothing, so this leaves 4 KiB for each header.
@@ -17,19 +18,18 @@ const RANGE_LENGTH: u64 = 4 * CHECKPOINT_INTERVAL;
 const WINDOW_LENGTH: u64 = 32 * RANGE_LENGTH;
 
 /// Returns the height of the lowest anchor.
-pub(super) fn get_anchor_height(context: &Context) -> Option<u64> {
-    context.local.get_inventory().anchor_height.filter(|&height| height >= context.local.get_next_height())
+pub(super) fn get_anchor_height(node: &NodeState) -> Option<u64> {
+    node.local.get_inventory().anchor_height.filter(|&height| height >= node.local.get_next_height())
 }
 
 /// Returns the height of the lowest anchor, if the next interval of headers does not reach it.
-pub(super) fn get_distant_anchor_height(context: &Context) -> Option<u64> {
-    get_anchor_height(context)
-        .filter(|height| height - context.local.get_next_height() >= CHECKPOINT_INTERVAL)
+pub(super) fn get_distant_anchor_height(node: &NodeState) -> Option<u64> {
+    get_anchor_height(node).filter(|height| height - node.local.get_next_height() >= CHECKPOINT_INTERVAL)
 }
 
 /// Appends the anchor that header sync awaits, if there is one, to the `reason` for which the node is not ready.
-pub(super) fn append_anchor_cause(context: &Context, reason: String) -> String {
-    let Some(height) = get_anchor_height(context) else { return reason };
+pub(super) fn append_anchor_cause(node: &NodeState, reason: String) -> String {
+    let Some(height) = get_anchor_height(node) else { return reason };
     format!(
         "{reason}; the headers must link to a pinned or previously stored block, so the node needs a peer, a POST or an \
          import with the block at height {height} of that branch"
@@ -64,10 +64,10 @@ impl TruncatingPeers {
     }
 
     /// Records that `source` has sent no header at `anchor_height`, although its request included that.
-    pub(super) fn record_truncation(&mut self, context: &Context, source: ConnectionId, anchor_height: u64) {
-        self.0.retain(|&connection, _| context.peers.get(connection).is_some());
+    pub(super) fn record_truncation(&mut self, fetcher: &Fetcher, source: ConnectionId, anchor_height: u64) {
+        self.0.retain(|&connection, _| fetcher.peers.get(connection).is_some());
         // A hedge can go to a peer whose chain ends earlier.
-        if context.peers.get(source).is_some_and(|peer| peer.get_next_height() > anchor_height) {
+        if fetcher.peers.get(source).is_some_and(|peer| peer.get_next_height() > anchor_height) {
             let length = self.0.entry(source).or_insert(RANGE_LENGTH);
             *length = length.div_ceil(2);
         }

@@ -12,7 +12,10 @@ use rangemap::RangeSet;
 use super::readiness::get_clock_report_interval;
 use crate::fetch::Peer;
 use crate::peers::DRAIN_CAPABILITY;
-use crate::state::context::Context;
+use crate::peers::Peering;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
+use crate::wire::event::Actions;
 use crate::wire::ids::ConnectionId;
 use crate::wire::manifest_keys::KeyClaims;
 use crate::wire::message::{ARCHIVE_SLICE, Announcement, Control, JoinState, Load, MAX_ANNOUNCED_RANGES};
@@ -62,32 +65,32 @@ pub(crate) struct Announcer {
 }
 
 impl Announcer {
-    pub(crate) fn new(context: &Context) -> Self {
+    pub(crate) fn new(node: &NodeState) -> Self {
         let mut announcer = Self::default();
-        announcer.refresh(context);
+        announcer.refresh(node);
         announcer
     }
 
     /// Takes the local holdings after they may have changed.
-    pub(crate) fn refresh(&mut self, context: &Context) {
-        let inventory = context.local.get_inventory();
-        let join_state = if context.is_provisional() {
+    pub(crate) fn refresh(&mut self, node: &NodeState) {
+        let inventory = node.local.get_inventory();
+        let join_state = if node.is_provisional() {
             JoinState::Provisional
         } else if inventory.manifest_epochs.is_empty() {
             JoinState::Unknown
-        } else if self.has_joined && !(inventory.spare_epoch_count == Some(0) && has_copied_slice(context)) {
+        } else if self.has_joined && !(inventory.spare_epoch_count == Some(0) && has_copied_slice(node)) {
             JoinState::Joined
         } else {
             JoinState::Joining
         };
         let mut next = Announcement {
-            tip: context.local.get_tip(),
-            slice: context.slice,
+            tip: node.local.get_tip(),
+            slice: node.slice,
             slice_epochs: limit_ranges(&inventory.slice_epochs),
             raw_heights: limit_ranges(&inventory.raw_heights),
             manifest_epochs: limit_ranges(&inventory.get_validator_manifest_epochs()),
             repair_epochs: merge_excess_ranges(&inventory.repair_epochs),
-            certificate_weight: context.local.certificates.get_announced_weight(),
+            certificate_weight: node.local.certificates.get_announced_weight(),
             load: self.current.load,
             join_state,
             ..Announcement::default()
@@ -122,14 +125,14 @@ impl Announcer {
             self.slice_version = self.version;
         }
         self.current = next;
-        self.schedule_round(context.get_time());
+        self.schedule_round(node.get_time());
     }
 
     /// Takes a change of the certificates alone. It waits for a tick, so that a new header's certificate is announced
     /// with that header.
-    pub(crate) fn refresh_certificates(&mut self, context: &Context) {
-        if self.current.certificate_weight != context.local.certificates.get_announced_weight() {
-            self.refresh(context);
+    pub(crate) fn refresh_certificates(&mut self, node: &NodeState) {
+        if self.current.certificate_weight != node.local.certificates.get_announced_weight() {
+            self.refresh(node);
         }
     }
 
@@ -138,81 +141,115 @@ impl Announcer {
         std::mem::replace(&mut self.tested_epochs, epochs) != self.tested_epochs
     }
 
-    pub(crate) fn end_join(&mut self, context: &Context) {
+    pub(crate) fn end_join(&mut self, node: &NodeState) {
         self.has_joined = true;
-        self.refresh(context);
+        self.refresh(node);
     }
 
-    pub(crate) fn set_load(&mut self, context: &Context, load: Load) {
+    pub(crate) fn set_load(&mut self, node: &NodeState, load: Load) {
         if std::mem::replace(&mut self.current.load, load) != load {
-            self.refresh_certificates(context);
+            self.refresh_certificates(node);
             self.version += 1;
             self.slice_version = self.version;
-            self.schedule_round(context.get_time());
+            self.schedule_round(node.get_time());
         }
     }
 
-    pub(crate) fn handle_joined(&mut self, context: &mut Context, connection: ConnectionId) {
+    pub(crate) fn handle_joined(
+        &mut self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
+        actions: &mut Actions,
+        connection: ConnectionId,
+    ) {
         // An outdated weight would deny a certificate that was just posted.
-        self.refresh_certificates(context);
+        self.refresh_certificates(node);
         if self.subscriptions.len() < SUBSCRIPTION_COUNT {
             self.subscriptions.push_back(connection);
         }
-        self.send_announcement(context, connection);
-        if context.peers.get(connection).is_some_and(|peer| peer.info.is_introduced) {
-            self.replace_worst_subscription(context);
+        self.send_announcement(node, peering, actions, connection);
+        if fetcher.peers.get(connection).is_some_and(|peer| peer.info.is_introduced) {
+            self.replace_worst_subscription(node, peering, fetcher, actions);
         }
     }
 
-    pub(crate) fn handle_left(&mut self, context: &mut Context, connection: ConnectionId) {
+    pub(crate) fn handle_left(
+        &mut self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+        connection: ConnectionId,
+    ) {
         self.sent.remove(&connection);
         if self.remove_subscription(connection) {
             let others = self.sent.keys().filter(|other| !self.subscriptions.contains(other));
-            if let Some(&replacement) = others.choose(&mut context.rng) {
+            if let Some(&replacement) = others.choose(&mut fetcher.rng) {
                 self.subscriptions.push_back(replacement);
-                self.send_announcement(context, replacement);
+                self.send_announcement(node, peering, actions, replacement);
             }
         }
     }
 
     /// Subscribes to the peer that supplied the newest header, which replaces subscriptions to peers that withhold
     /// blocks. It also replaces one subscription if another peer has a better rank.
-    pub(crate) fn handle_new_header(&mut self, context: &mut Context, source: ConnectionId) {
+    pub(crate) fn handle_new_header(
+        &mut self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
+        actions: &mut Actions,
+        source: ConnectionId,
+    ) {
         if self.sent.contains_key(&source) {
-            self.add_subscription(context, source);
+            self.add_subscription(node, peering, fetcher, actions, source);
         }
-        self.replace_worst_subscription(context);
+        self.replace_worst_subscription(node, peering, fetcher, actions);
     }
 
-    fn replace_worst_subscription(&mut self, context: &mut Context) {
+    fn replace_worst_subscription(
+        &mut self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
+        actions: &mut Actions,
+    ) {
         let others = self.sent.keys().copied().filter(|other| !self.subscriptions.contains(other));
-        if let Some(best) = others.min_by_key(|&other| rank_publisher(context, other))
-            && let Some(worst) = self.find_worst_subscription(context)
-            && rank_publisher(context, best) < rank_publisher(context, worst)
+        if let Some(best) = others.min_by_key(|&other| rank_publisher(fetcher, other))
+            && let Some(worst) = self.find_worst_subscription(fetcher)
+            && rank_publisher(fetcher, best) < rank_publisher(fetcher, worst)
         {
             self.remove_subscription(worst);
             self.subscriptions.push_front(best);
-            self.send_announcement(context, worst);
-            self.send_announcement(context, best);
+            self.send_announcement(node, peering, actions, worst);
+            self.send_announcement(node, peering, actions, best);
         }
     }
 
-    fn find_worst_subscription(&self, context: &Context) -> Option<ConnectionId> {
+    fn find_worst_subscription(&self, fetcher: &Fetcher) -> Option<ConnectionId> {
         let replaceable = self.subscriptions.iter().copied().rev().skip(PROTECTED_SUBSCRIPTION_COUNT);
-        replaceable.max_by_key(|&connection| rank_publisher(context, connection))
+        replaceable.max_by_key(|&connection| rank_publisher(fetcher, connection))
     }
 
-    fn add_subscription(&mut self, context: &mut Context, source: ConnectionId) {
+    fn add_subscription(
+        &mut self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
+        actions: &mut Actions,
+        source: ConnectionId,
+    ) {
         let was_subscribed = self.remove_subscription(source);
         self.subscriptions.push_back(source);
         if !was_subscribed {
-            self.send_announcement(context, source);
+            self.send_announcement(node, peering, actions, source);
         }
         if self.subscriptions.len() > SUBSCRIPTION_COUNT
-            && let Some(replaced) = self.find_worst_subscription(context)
+            && let Some(replaced) = self.find_worst_subscription(fetcher)
         {
             self.remove_subscription(replaced);
-            self.send_announcement(context, replaced);
+            self.send_announcement(node, peering, actions, replaced);
         }
     }
 
@@ -222,49 +259,66 @@ impl Announcer {
     }
 
     /// Schedules a round if the peer has subscribed, or now lacks something.
-    pub(crate) fn handle_announcement(&mut self, context: &Context, connection: ConnectionId) {
-        if let Some(due_at) = self.get_due_time(context, connection) {
+    pub(crate) fn handle_announcement(
+        &mut self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
+        connection: ConnectionId,
+    ) {
+        if let Some(due_at) = self.get_due_time(node, peering, fetcher, connection) {
             self.schedule_round(due_at);
         }
     }
 
-    pub(crate) fn send_announcement(&mut self, context: &mut Context, connection: ConnectionId) {
+    pub(crate) fn send_announcement(
+        &mut self,
+        node: &NodeState,
+        peering: &Peering,
+        actions: &mut Actions,
+        connection: ConnectionId,
+    ) {
         if self.sent.get(&connection).map_or(0, |sent| sent.version) < self.key_version
-            && context.peering.has_capability(connection, MANIFEST_KEYS_CAPABILITY)
+            && peering.has_capability(connection, MANIFEST_KEYS_CAPABILITY)
         {
-            context.actions.send_control(connection, Control::KeyClaims(Box::new(self.key_claims.clone())));
+            actions.send_control(connection, Control::KeyClaims(Box::new(self.key_claims.clone())));
         }
-        let (sent_at, certificate_weight) = (context.get_time(), self.current.certificate_weight);
+        let (sent_at, certificate_weight) = (node.get_time(), self.current.certificate_weight);
         self.sent.insert(connection, SentAnnouncement { version: self.version, sent_at, certificate_weight });
         let mut announcement = Announcement {
-            clock_unix_ms: context.now.unix_ms,
+            clock_unix_ms: node.now.unix_ms,
             is_subscribed: self.subscriptions.contains(&connection),
             ..self.current.clone()
         };
         // An earlier release counts every announced slice toward "saved".
         if announcement.join_state == JoinState::Provisional
-            && !context.peering.has_capability(connection, SLICE_INTRODUCTIONS_CAPABILITY)
+            && !peering.has_capability(connection, SLICE_INTRODUCTIONS_CAPABILITY)
         {
             announcement.join_state = JoinState::Joining;
             announcement.slice_epochs.clear();
             announcement.repair_epochs.clear();
         }
-        context.actions.send_control(connection, Control::Announce(Box::new(announcement)));
+        actions.send_control(connection, Control::Announce(Box::new(announcement)));
     }
 
     /// When to tell a peer, if the current announcement offers it anything that its last one did not. A leaving peer
     /// waits for every change.
-    fn get_due_time(&self, context: &Context, connection: ConnectionId) -> Option<Duration> {
+    fn get_due_time(
+        &self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
+        connection: ConnectionId,
+    ) -> Option<Duration> {
         let sent = self.sent.get(&connection).filter(|sent| sent.version < self.version)?;
-        let peer = (context.peers.get(connection)).filter(|peer| {
+        let peer = (fetcher.peers.get(connection)).filter(|peer| {
             sent.version < self.slice_version
-                || context.peering.has_capability(connection, DRAIN_CAPABILITY)
+                || peering.has_capability(connection, DRAIN_CAPABILITY)
                 || self.has_blocks_for(peer)
                 || self.has_other_certificates_for(peer, sent)
         })?;
-        let interval = Duration::from_millis(
-            context.config.block_interval_ms.saturating_mul(UNSUBSCRIBED_INTERVAL_BLOCKS),
-        );
+        let interval =
+            Duration::from_millis(node.config.block_interval_ms.saturating_mul(UNSUBSCRIBED_INTERVAL_BLOCKS));
         let delay = if peer.announcement.is_subscribed {
             Duration::ZERO
         } else {
@@ -298,33 +352,40 @@ impl Announcer {
     }
 
     /// Repeats the announcement to the peers that have had none recently, since they need this node's clock.
-    fn report_clock(&mut self, context: &mut Context) {
-        let (now, interval) =
-            (context.get_time(), get_clock_report_interval(context.config.block_interval_ms));
+    fn report_clock(&mut self, node: &NodeState, peering: &Peering, actions: &mut Actions) {
+        let (now, interval) = (node.get_time(), get_clock_report_interval(node.config.block_interval_ms));
         if now >= self.next_clock_report_at {
             self.next_clock_report_at = now + interval / 4;
             let due = self.sent.iter().filter(|(_, sent)| now >= sent.sent_at + interval);
             for connection in Vec::from_iter(due.map(|(&connection, _)| connection)) {
-                self.send_announcement(context, connection);
+                self.send_announcement(node, peering, actions, connection);
             }
         }
     }
 
-    pub(crate) fn poll(&mut self, context: &mut Context) {
-        self.report_clock(context);
-        let now = context.get_time();
+    pub(crate) fn poll(
+        &mut self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+    ) {
+        self.report_clock(node, peering, actions);
+        let now = node.get_time();
         if self.get_next_timeout().is_none_or(|timeout| now < timeout) {
             return;
         }
         let mut outdated: Vec<(Duration, ConnectionId)> = self
             .sent
             .keys()
-            .filter_map(|&connection| Some((self.get_due_time(context, connection)?, connection)))
+            .filter_map(|&connection| {
+                Some((self.get_due_time(node, peering, fetcher, connection)?, connection))
+            })
             .collect();
-        outdated.shuffle(&mut context.rng);
+        outdated.shuffle(&mut fetcher.rng);
         // Subscribers come first, and then the peers that have waited longest.
         let is_subscriber =
-            |connection| context.peers.get(connection).is_some_and(|peer| peer.announcement.is_subscribed);
+            |connection| fetcher.peers.get(connection).is_some_and(|peer| peer.announcement.is_subscribed);
         outdated.sort_by_cached_key(|&(due_at, connection)| (!is_subscriber(connection), due_at));
         let sent_count =
             outdated.iter().take(PEERS_PER_ROUND).take_while(|(due_at, _)| *due_at <= now).count();
@@ -334,21 +395,21 @@ impl Announcer {
         self.paused_until = now + PAUSE_PER_ANNOUNCEMENT * sent_count as u32;
         outdated[..sent_count]
             .iter()
-            .for_each(|&(_, connection)| self.send_announcement(context, connection));
+            .for_each(|&(_, connection)| self.send_announcement(node, peering, actions, connection));
     }
 }
 
 /// Whether the node holds a slice of an epoch whose bodies it has never had.
-fn has_copied_slice(context: &Context) -> bool {
-    let (inventory, raw_epochs) = (context.local.get_inventory(), context.local.get_complete_raw_epochs());
+fn has_copied_slice(node: &NodeState) -> bool {
+    let (inventory, raw_epochs) = (node.local.get_inventory(), node.local.get_complete_raw_epochs());
     let mut unverified_epochs =
         inventory.slice_epochs.iter().flat_map(|epochs| inventory.verified_epochs.gaps(epochs));
     unverified_epochs.any(|epochs| raw_epochs.gaps(&epochs).next().is_some())
 }
 
 /// Orders peers by their use as a source of new blocks, best first. Few nodes compete for an introduced peer's uplink.
-fn rank_publisher(context: &Context, connection: ConnectionId) -> Option<(bool, Load, bool)> {
-    context
+fn rank_publisher(fetcher: &Fetcher, connection: ConnectionId) -> Option<(bool, Load, bool)> {
+    fetcher
         .peers
         .get(connection)
         .map(|peer| (peer.is_suspect(), peer.announcement.load, !peer.info.is_introduced))

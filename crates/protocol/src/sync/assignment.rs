@@ -10,7 +10,9 @@ use super::BodyFetcher;
 use super::body_lengths::BodyLengths;
 use super::partial_bodies::PartialBodies;
 use crate::fetch::{Need, Peer, Priority, Requester};
-use crate::state::context::Context;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
+use crate::wire::event::Actions;
 use crate::wire::ids::ConnectionId;
 use crate::wire::message::{
     Load, MAX_BODIES_PER_REQUEST, MAX_BODY_BATCH_BYTES, MAX_NEW_BLOCK_COUNT, Request,
@@ -29,9 +31,9 @@ pub(crate) struct Claims {
 }
 
 impl Claims {
-    pub(crate) fn new(context: &Context) -> Self {
+    pub(crate) fn new(fetcher: &Fetcher) -> Self {
         let mut claims = Self::default();
-        for claim in context.requests.iter_claims(Requester::Bodies) {
+        for claim in fetcher.requests.iter_claims(Requester::Bodies) {
             match &claim.request {
                 Request::Bodies { heights } => claims.whole_heights.insert(heights.clone()),
                 Request::BodyPiece { height, index } => {
@@ -57,21 +59,25 @@ impl BodyFetcher {
     /// Requests the missing bodies of `ranges` in order, while the link, the memory and the peers have capacity.
     pub(super) fn request_bodies(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         ranges: &[Range<u64>],
         load: Load,
         priority: Priority,
     ) {
-        let (raw_heights, claims) = (&context.local.get_inventory().raw_heights, Claims::new(context));
+        let (raw_heights, claims) = (&node.local.get_inventory().raw_heights, Claims::new(fetcher));
         let missing = Vec::from_iter(ranges.iter().flat_map(|heights| raw_heights.gaps(heights)));
         let gaps = Vec::from_iter(missing.iter().flat_map(|heights| claims.whole_heights.gaps(heights)));
         let Some(start) = gaps.iter().map(|gap| gap.start).min() else { return };
-        let holders = context.peers.list_connections(|peer| {
+        let holders = fetcher.peers.list_connections(|peer| {
             peer.announcement.raw_heights.last().is_some_and(|heights| heights.end > start)
                 || peer.piece_offers.find_height(&(start..u64::MAX)).is_some()
         });
         let mut assignment = Assignment {
-            context,
+            node,
+            fetcher,
+            actions,
             claims,
             holders,
             partial_bodies: &self.partial_bodies,
@@ -85,7 +91,9 @@ impl BodyFetcher {
 
 /// One round of requests.
 struct Assignment<'a> {
-    context: &'a mut Context,
+    node: &'a NodeState,
+    fetcher: &'a mut Fetcher,
+    actions: &'a mut Actions,
     claims: Claims,
     /// The peers that may offer a missing body. For a new block they are few.
     holders: Vec<ConnectionId>,
@@ -103,15 +111,15 @@ impl Assignment<'_> {
         while !gap.is_empty()
             && waiting_count < MAX_WAITING_BODY_COUNT
             && let Some(height) = self.find_offered_height(&gap).filter(|&height| self.has_capacity(height))
-            && let Some(lengths) = lengths.get_or_load(self.context, height)
+            && let Some(lengths) = lengths.get_or_load(self.node, self.actions, height)
         {
             let lengths = &lengths[..lengths.len().min((gap.end - height) as usize)];
             // A new block is due at once, and an older one when the bodies after it could have arrived.
-            let is_new = height + MAX_NEW_BLOCK_COUNT >= self.context.local.get_next_height();
-            let max_bytes = self.context.config.payload_limits.body_bytes;
+            let is_new = height + MAX_NEW_BLOCK_COUNT >= self.node.local.get_next_height();
+            let max_bytes = self.node.config.payload_limits.body_bytes;
             let due_bytes = if is_new { 0 } else { max_bytes.min(lengths.iter().sum()) };
             gap.start = height + 1;
-            let is_requested = match PieceLayout::new(lengths[0], self.context.config.split_alignment) {
+            let is_requested = match PieceLayout::new(lengths[0], self.node.config.split_alignment) {
                 Some(layout) => self.request_pieces(height, layout, due_bytes),
                 None => self.request_batch(height, lengths, due_bytes).map(|end| gap.start = end).is_some(),
             };
@@ -122,14 +130,14 @@ impl Assignment<'_> {
     fn has_capacity(&self, height: u64) -> bool {
         // A partial body frees its memory when it is complete, so one of them always continues.
         let has_memory = self.partial_bodies.count_bytes() + self.claims.byte_count
-            < self.context.config.payload_limits.body_bytes
+            < self.node.config.payload_limits.body_bytes
             || self.partial_bodies.get_first_height() == Some(height);
-        has_memory && self.context.requests.is_admitted(Requester::Bodies, self.priority)
+        has_memory && self.fetcher.requests.is_admitted(Requester::Bodies, self.priority)
     }
 
     /// The first height in `gap` of which a free peer offers the body or a piece.
     fn find_offered_height(&self, gap: &Range<u64>) -> Option<u64> {
-        let Context { now, peers, requests, .. } = &*self.context;
+        let (now, Fetcher { peers, requests, .. }) = (self.node.now, &*self.fetcher);
         let mut end = gap.end;
         for (connection, peer) in peers.iter_listed(&self.holders) {
             let heights = gap.start..end;
@@ -160,12 +168,16 @@ impl Assignment<'_> {
             Need { due_bytes, ..Need::new(Requester::Bodies, self.priority, request, byte_count) }
         };
         let sources =
-            self.context.peers.list_connections(|peer| peer.announcement.raw_heights.contains(&height));
-        self.context.get_engine().fetch_part(create_need(&heights), &sources, |need, peer| {
-            heights = find_offer(peer, &heights).expect("each source holds the first body");
-            *need = create_need(&heights);
-            self.claims.byte_count += need.byte_count;
-        })?;
+            self.fetcher.peers.list_connections(|peer| peer.announcement.raw_heights.contains(&height));
+        self.fetcher.get_engine(self.node, self.actions).fetch_part(
+            create_need(&heights),
+            &sources,
+            |need, peer| {
+                heights = find_offer(peer, &heights).expect("each source holds the first body");
+                *need = create_need(&heights);
+                self.claims.byte_count += need.byte_count;
+            },
+        )?;
         Some(heights.end)
     }
 
@@ -177,7 +189,7 @@ impl Assignment<'_> {
         if missing_pieces == 0 {
             return true;
         }
-        let (now, peers) = (self.context.get_time(), &self.context.peers);
+        let (now, peers) = (self.node.get_time(), &self.fetcher.peers);
         // A peer that is far behind gives a follower only the pieces that no other reliable peer offers.
         let is_last_resort = |peer: &Peer| peer.is_syncing() && self.load != Load::Syncing;
         let offers =
@@ -191,7 +203,7 @@ impl Assignment<'_> {
         }));
         let mut untried_pieces = missing_pieces;
         // In random order, peers hold different pieces and can exchange them.
-        while let Some(index) = iter_indices(untried_pieces).choose(&mut self.context.rng)
+        while let Some(index) = iter_indices(untried_pieces).choose(&mut self.fetcher.rng)
             && self.has_capacity(height)
         {
             let range = layout.get_range(index).expect("the index is in the full mask");
@@ -203,7 +215,12 @@ impl Assignment<'_> {
             let (holders, others): (Vec<_>, Vec<_>) =
                 offers.iter().copied().partition(|(_, pieces)| pieces >> index & 1 == 1);
             let sources = Vec::from_iter(holders.into_iter().map(|(connection, _)| connection));
-            if self.context.get_engine().fetch_part(need, &sources, |_, _| {}).is_some() {
+            if self
+                .fetcher
+                .get_engine(self.node, self.actions)
+                .fetch_part(need, &sources, |_, _| {})
+                .is_some()
+            {
                 self.claims.byte_count += range.end - range.start;
                 missing_pieces &= !(1 << index);
                 untried_pieces &= missing_pieces;

@@ -14,7 +14,10 @@ use super::partial_bodies::PartialBodies;
 use super::raw_budget::may_fetch_unsealed;
 use crate::fetch::{PendingRequest, Priority, Requester};
 use crate::history::streams::Streams;
-use crate::state::context::Context;
+use crate::peers::Peering;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
+use crate::wire::event::Actions;
 use crate::wire::ids::{ConnectionId, StreamId};
 use crate::wire::job::{Job, JobError, LocalError};
 use crate::wire::message::{Load, MAX_NEW_BLOCK_COUNT, Request};
@@ -42,7 +45,13 @@ impl BodyFetcher {
         Some(now - self.partial_bodies.get_updated_at(height)?)
     }
 
-    pub(crate) fn handle_response(&self, context: &mut Context, pending: &PendingRequest, payload: Buffer) {
+    pub(crate) fn handle_response(
+        &self,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+        pending: &PendingRequest,
+        payload: Buffer,
+    ) {
         let source = pending.connection;
         let job = match pending.request.clone() {
             Request::Bodies { heights } if self.probe.is_probe_request(&pending.request) => {
@@ -52,13 +61,16 @@ impl BodyFetcher {
             Request::BodyPiece { height, index } => Job::StorePiece { source, height, index, payload },
             request => unreachable!("{request:?} is no request for bodies"),
         };
-        context.start_verification(pending, job);
+        fetcher.start_verification(actions, pending, job);
     }
 
     /// Takes the outcome of the job for a response. The mask in `result` matters only for a piece.
     pub(crate) fn handle_stored(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         source: ConnectionId,
         request: &Request,
         result: Result<PieceMask, JobError>,
@@ -67,53 +79,58 @@ impl BodyFetcher {
             self.probe.record_verified_response(source, request);
         }
         if let Some((pieces, byte_count)) =
-            context.end_verification((Requester::Bodies, source), request, result)
+            fetcher.end_verification(node, peering, actions, (Requester::Bodies, source), request, result)
             && let Request::BodyPiece { height, .. } = *request
         {
-            self.partial_bodies.set_pieces(context.get_time(), height, pieces, byte_count);
+            self.partial_bodies.set_pieces(node.get_time(), height, pieces, byte_count);
         }
     }
 
     pub(crate) fn handle_lengths(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
         first_height: u64,
         result: Result<Vec<u64>, LocalError>,
     ) {
-        context.requests.polls.schedule_poll(Requester::Bodies);
-        let result = result.map_err(|error| context.pause_requester(Requester::Bodies, error));
+        fetcher.requests.polls.schedule_poll(Requester::Bodies);
+        let result = result.map_err(|error| fetcher.pause_requester(node, Requester::Bodies, error));
         self.lengths.insert(first_height, result.unwrap_or_default());
     }
 
     /// Requests the missing bodies of `needs.raw_epochs` and of the unsealed blocks. `load` is this node's.
     pub(crate) fn poll(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         streams: &Streams,
         needs: &Needs,
         load: Load,
         is_tick: bool,
     ) {
         if is_tick {
-            self.partial_bodies
-                .evict_bodies(context, |context, height| Claims::new(context).contains(height));
+            self.partial_bodies.evict_bodies(node, fetcher, actions, |fetcher, height| {
+                Claims::new(fetcher).contains(height)
+            });
         }
         if load != Load::Syncing {
-            self.partial_bodies.offer_pieces(context);
+            self.partial_bodies.offer_pieces(node, fetcher, actions);
         }
-        let Range { start, end } = context.local.get_unsealed_sync_heights();
+        let Range { start, end } = node.local.get_unsealed_sync_heights();
         if end > std::mem::replace(&mut self.new_heights.end, end) + MAX_NEW_BLOCK_COUNT {
             self.new_heights.start = end - 1;
         }
-        if !context.take_poll(Requester::Bodies) {
+        if !fetcher.take_poll(node, Requester::Bodies) {
             return;
         }
         // A read may need unsealed blocks above `sync_heights`.
         let read_heights = (streams.iter_heights())
             .filter(|(id, heights)| *id != StreamId::OUTPUT && heights.start >= end)
-            .map(|(_, heights)| heights.start..heights.end.min(context.local.get_next_height()));
+            .map(|(_, heights)| heights.start..heights.end.min(node.local.get_next_height()));
         let read_heights = RangeSet::from_iter(read_heights.filter(|heights| !heights.is_empty()));
-        let is_tail_needed = may_fetch_unsealed(context, needs)
+        let is_tail_needed = may_fetch_unsealed(node, peering, fetcher, needs)
             || streams.iter_heights().any(|(_, heights)| heights.start >= start);
         let end = if is_tail_needed { end } else { start };
         let is_awaited = streams
@@ -126,7 +143,7 @@ impl BodyFetcher {
         };
         self.deferred_heights = Some(start..middle);
         // The last bodies of an epoch that has just been sealed come first.
-        let local = &context.local;
+        let local = &node.local;
         let iter_heights = |are_new: bool| {
             let epochs =
                 needs.raw_epochs.iter().filter(move |&&epoch| local.lacks_only_new_bodies(epoch) == are_new);
@@ -140,13 +157,13 @@ impl BodyFetcher {
         {
             ranges.push(height..height + 1);
         }
-        self.request_bodies(context, &ranges, load, Priority::Urgent);
+        self.request_bodies(node, fetcher, actions, &ranges, load, Priority::Urgent);
     }
 
     /// Requests a joiner's older unsealed bodies, which it needs last, with what the rebuild has left of the window.
-    pub(crate) fn poll_deferred(&mut self, context: &mut Context) {
+    pub(crate) fn poll_deferred(&mut self, node: &NodeState, fetcher: &mut Fetcher, actions: &mut Actions) {
         if let Some(heights) = self.deferred_heights.take() {
-            self.request_bodies(context, &[heights], Load::Syncing, Priority::Bulk);
+            self.request_bodies(node, fetcher, actions, &[heights], Load::Syncing, Priority::Bulk);
         }
     }
 }

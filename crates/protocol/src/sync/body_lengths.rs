@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use crate::state::context::Context;
+use crate::state::node::NodeState;
+use crate::wire::event::Actions;
 use crate::wire::job::Job;
 use crate::wire::message::MAX_BODIES_PER_REQUEST;
 
@@ -18,13 +19,18 @@ pub(super) struct BodyLengths {
 
 impl BodyLengths {
     /// Returns at least one length from `height` on, or else starts to load them.
-    pub(super) fn get_or_load(&mut self, context: &mut Context, height: u64) -> Option<&[u64]> {
+    pub(super) fn get_or_load(
+        &mut self,
+        node: &NodeState,
+        actions: &mut Actions,
+        height: u64,
+    ) -> Option<&[u64]> {
         let lengths = self.runs.range(..=height).rev().find_map(|(first_height, lengths)| {
             lengths.get((height - first_height) as usize..).filter(|lengths| !lengths.is_empty())
         });
         if lengths.is_none() && !std::mem::replace(&mut self.is_loading, true) {
-            let end = context.local.get_next_height().min(height + LENGTHS_PER_JOB);
-            context.actions.run_job(Job::LoadBodyLengths(height..end));
+            let end = node.local.get_next_height().min(height + LENGTHS_PER_JOB);
+            actions.run_job(Job::LoadBodyLengths(height..end));
         }
         lengths
     }

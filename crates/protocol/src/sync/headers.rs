@@ -11,8 +11,11 @@ use rangemap::RangeSet;
 
 use super::anchor::{TruncatingPeers, find_descending_range, get_anchor_height, get_distant_anchor_height};
 use crate::fetch::{ForkCheck, Lateness, Need, Peer, PendingRequest, Priority, Requester};
-use crate::state::context::Context;
+use crate::peers::Peering;
+use crate::state::fetcher::Fetcher;
 use crate::state::forks;
+use crate::state::node::NodeState;
+use crate::wire::event::Actions;
 use crate::wire::ids::ConnectionId;
 use crate::wire::job::{Job, JobError};
 use crate::wire::message::{MAX_HEADERS_PER_REQUEST, Request};
@@ -57,48 +60,49 @@ pub(crate) struct HeaderSync {
 
 impl HeaderSync {
     /// Whether headers are under way that may show a fork.
-    pub(crate) fn is_checking_tips(&self, context: &Context) -> bool {
+    pub(crate) fn is_checking_tips(&self, node: &NodeState, fetcher: &Fetcher) -> bool {
         self.appending.is_some()
-            || (context
+            || (fetcher
                 .requests
                 .iter_claims(Requester::Headers)
-                .filter_map(|claim| context.peers.get(claim.connection)))
-            .any(|peer| !is_speculative(peer, get_max_plausible_next_height(context)))
-            || forks::is_comparing_branches(context)
+                .filter_map(|claim| fetcher.peers.get(claim.connection)))
+            .any(|peer| !is_speculative(peer, get_max_plausible_next_height(node)))
+            || forks::is_comparing_branches(fetcher)
     }
 
     pub(crate) fn handle_response(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
         source: ConnectionId,
         heights: Range<u64>,
         payload: Buffer,
     ) {
         // Past the limit, a response that can be verified at once is kept if it is small or no other one waits.
-        let is_exempt = is_verifiable(context, &heights)
+        let is_exempt = is_verifiable(node, &heights)
             && (payload.len() <= MAX_SMALL_RESPONSE_BYTES
-                || !self.responses.iter().any(|response| is_verifiable(context, &response.heights)));
-        if self.has_capacity(context) || is_exempt {
+                || !self.responses.iter().any(|response| is_verifiable(node, &response.heights)));
+        if self.has_capacity(node) || is_exempt {
             self.responses.push(Response { heights, source, payload, is_fork_evidence: false });
             // The request may have been that of a fork check.
-            context.requests.polls.schedule_poll(Requester::Headers);
-        } else if (context.peers.get(source))
+            fetcher.requests.polls.schedule_poll(Requester::Headers);
+        } else if (fetcher.peers.get(source))
             .is_some_and(|peer| peer.fork_check == ForkCheck::Requested(heights.start))
         {
-            forks::handle_refusal(context, source);
+            forks::handle_refusal(node, fetcher, source);
         }
     }
 
-    fn has_capacity(&self, context: &Context) -> bool {
+    fn has_capacity(&self, node: &NodeState) -> bool {
         let buffered_bytes: usize = self.responses.iter().map(|response| response.payload.len()).sum();
-        (buffered_bytes as u64) < context.config.payload_limits.body_bytes
+        (buffered_bytes as u64) < node.config.payload_limits.body_bytes
     }
 
     /// Verifies the evidence of halted peers like responses, once the local chain has reached it.
-    fn queue_fork_evidence(&mut self, context: &mut Context) {
-        while self.has_capacity(context)
+    fn queue_fork_evidence(&mut self, node: &NodeState, peering: &mut Peering, fetcher: &mut Fetcher) {
+        while self.has_capacity(node)
             && let Some((source, ForkEvidence { first_height, payload })) =
-                context.peering.take_received_evidence(context.local.get_next_height())
+                peering.take_received_evidence(node.local.get_next_height())
         {
             self.responses.push(Response {
                 heights: first_height..first_height + 1,
@@ -106,91 +110,99 @@ impl HeaderSync {
                 payload: payload.into(),
                 is_fork_evidence: true,
             });
-            context.requests.polls.schedule_poll(Requester::Headers);
+            fetcher.requests.polls.schedule_poll(Requester::Headers);
         }
     }
 
     /// Returns whether `source` supplied the newest header.
     pub(crate) fn handle_appended(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         source: ConnectionId,
         result: Result<(), JobError>,
     ) -> bool {
         let (heights, payload_bytes) = self.appending.take().expect("each AppendHeaders job has one outcome");
-        forks::handle_verdict(context, source, heights.start, &result);
+        forks::handle_verdict(node, peering, fetcher, actions, source, heights.start, &result);
         match result {
             Ok(()) => {
                 if let Some(height) = self.anchor_height_before_append
                     && heights.contains(&height)
-                    && get_anchor_height(context) == Some(height)
+                    && get_anchor_height(node) == Some(height)
                 {
-                    self.truncating_peers.record_truncation(context, source, height);
+                    self.truncating_peers.record_truncation(fetcher, source, height);
                 }
-                let verified_count = context.local.get_next_height().saturating_sub(heights.start);
+                let verified_count = node.local.get_next_height().saturating_sub(heights.start);
                 self.extra_lookahead = if verified_count < CHECKPOINT_INTERVAL / 2 {
                     self.extra_lookahead / 2
                 } else {
                     (self.extra_lookahead + LOOKAHEAD_GAIN * verified_count).min(MAX_LOOKAHEAD_HEIGHTS)
                 };
-                let next_height = context.local.get_next_height();
+                let next_height = node.local.get_next_height();
                 let is_obsolete = |claim: &PendingRequest| matches!(&claim.request, Request::Headers { heights } if heights.end <= next_height);
-                context.requests.cancel_claims(Requester::Headers, is_obsolete, &mut context.actions);
+                fetcher.requests.cancel_claims(Requester::Headers, is_obsolete, actions);
                 // A short response is correct, and a fast peer would otherwise get the rest again and again.
                 if next_height < heights.end && self.anchor_height_before_append.is_none() {
                     let request = Request::Headers { heights: next_height..heights.end };
-                    let (now, peer) = (context.get_time(), context.peers.get(source));
-                    context.requests.expire_need(now, Requester::Headers, &request, peer);
+                    let (now, peer) = (node.get_time(), fetcher.peers.get(source));
+                    fetcher.requests.expire_need(now, Requester::Headers, &request, peer);
                 }
                 // Headers are cheap to send, so they add at most one request to a peer's trust window.
                 if (1..MAX_TIP_RANGE_LENGTH)
                     .contains(&next_height.saturating_sub(self.next_height_before_append))
-                    && let Some(peer) = context.peers.get_mut(source)
+                    && let Some(peer) = fetcher.peers.get_mut(source)
                 {
                     peer.tip_response_count = peer.tip_response_count.saturating_add(1);
                 }
-                context.peering.note_useful(source);
-                context.verified_bytes += payload_bytes;
+                peering.note_useful(source);
+                fetcher.verified_bytes += payload_bytes;
                 next_height > self.next_height_before_append
             }
             Err(error) => {
                 // A fork check that continues does not repeat its request, so its response is kept. Evidence is never repeated.
-                let fork_check = context.peers.get(source).map(|peer| peer.fork_check);
+                let fork_check = fetcher.peers.get(source).map(|peer| peer.fork_check);
                 self.responses.retain(|response| {
                     response.source != source
                         || response.is_fork_evidence
                         || fork_check == Some(ForkCheck::Requested(response.heights.start))
                 });
-                let retry_at = context.handle_job_error(source, error);
-                context.requests.polls.pause_polls(Requester::Headers, retry_at);
+                let retry_at = fetcher.handle_job_error(node, peering, actions, source, error);
+                fetcher.requests.polls.pause_polls(Requester::Headers, retry_at);
                 false
             }
         }
     }
 
-    pub(crate) fn poll(&mut self, context: &mut Context) {
-        self.queue_fork_evidence(context);
-        if context.take_poll(Requester::Headers) {
-            self.append_next_response(context);
-            self.request_missing_ranges(context);
+    pub(crate) fn poll(
+        &mut self,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+    ) {
+        self.queue_fork_evidence(node, peering, fetcher);
+        if fetcher.take_poll(node, Requester::Headers) {
+            self.append_next_response(node, actions);
+            self.request_missing_ranges(node, fetcher, actions);
         }
     }
 
-    fn append_next_response(&mut self, context: &mut Context) {
-        let next_height = context.local.get_next_height();
-        let index = self.responses.iter().position(|response| is_verifiable(context, &response.heights));
+    fn append_next_response(&mut self, node: &NodeState, actions: &mut Actions) {
+        let next_height = node.local.get_next_height();
+        let index = self.responses.iter().position(|response| is_verifiable(node, &response.heights));
         if let (None, Some(index)) = (&self.appending, index) {
             let Response { heights, source, payload, .. } = self.responses.remove(index);
             self.appending = Some((heights.clone(), payload.len() as u64));
             self.next_height_before_append = next_height;
-            self.anchor_height_before_append = get_anchor_height(context);
-            context.actions.run_job(Job::AppendHeaders { source, first_height: heights.start, payload });
+            self.anchor_height_before_append = get_anchor_height(node);
+            actions.run_job(Job::AppendHeaders { source, first_height: heights.start, payload });
         }
     }
 
-    fn request_missing_ranges(&mut self, context: &mut Context) {
-        let (max_next_height, anchor_height) =
-            (get_max_plausible_next_height(context), get_anchor_height(context));
+    fn request_missing_ranges(&mut self, node: &NodeState, fetcher: &mut Fetcher, actions: &mut Actions) {
+        let (max_next_height, anchor_height) = (get_max_plausible_next_height(node), get_anchor_height(node));
         let is_speculative = |connection, peer: &Peer| {
             is_speculative(peer, max_next_height)
                 || anchor_height.is_some() && self.truncating_peers.contains(connection)
@@ -200,9 +212,9 @@ impl HeaderSync {
         let mut covered =
             RangeSet::from_iter(buffered.chain(self.appending.iter().map(|entry| &entry.0)).cloned());
         let (mut speculative_keys, mut speculative_count) = (Vec::new(), 0);
-        for claim in context.requests.iter_claims(Requester::Headers) {
+        for claim in fetcher.requests.iter_claims(Requester::Headers) {
             if let Some(peer) =
-                context.peers.get(claim.connection).filter(|peer| is_speculative(claim.connection, peer))
+                fetcher.peers.get(claim.connection).filter(|peer| is_speculative(claim.connection, peer))
             {
                 speculative_keys.push(peer.info.key);
                 speculative_count += usize::from(claim.lateness == Lateness::OnTime);
@@ -212,7 +224,7 @@ impl HeaderSync {
         }
         let is_reliable = |connection, peer: &Peer| reaches_anchor(peer) && !is_speculative(connection, peer);
         let is_anchor_covered = anchor_height.is_some_and(|height| covered.contains(&height));
-        let Some(mut gap) = self.request_gaps(context, covered, is_reliable) else { return };
+        let Some(mut gap) = self.request_gaps(node, fetcher, actions, covered, is_reliable) else { return };
         if is_anchor_covered || speculative_count >= MAX_SPECULATIVE_COUNT {
             return;
         }
@@ -223,16 +235,16 @@ impl HeaderSync {
                 && !speculative_keys.contains(&peer.info.key)
         };
         let Some(anchor_height) = anchor_height else {
-            request_prefix(context, &mut gap, is_source);
+            request_prefix(node, fetcher, actions, &mut gap, is_source);
             return;
         };
-        let sources = context.peers.iter().filter(|&(connection, peer)| is_source(connection, peer));
+        let sources = fetcher.peers.iter().filter(|&(connection, peer)| is_source(connection, peer));
         let get_range =
-            |source| self.truncating_peers.get_range(source, context.local.get_next_height(), anchor_height);
+            |source| self.truncating_peers.get_range(source, node.local.get_next_height(), anchor_height);
         let mut ranges = Vec::from_iter(sources.map(|(source, _)| (source, get_range(source))));
         ranges.sort_by_key(|(_, heights)| heights.start);
         _ = ranges.into_iter().any(|(source, mut heights)| {
-            request_prefix(context, &mut heights, |connection, _| connection == source)
+            request_prefix(node, fetcher, actions, &mut heights, |connection, _| connection == source)
         });
     }
 
@@ -240,15 +252,17 @@ impl HeaderSync {
     /// accepts was free.
     fn request_gaps(
         &self,
-        context: &mut Context,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         mut covered: RangeSet<u64>,
         is_source: impl Fn(ConnectionId, &Peer) -> bool,
     ) -> Option<Range<u64>> {
-        let next_height = context.local.get_next_height();
-        if let Some(anchor_height) = get_distant_anchor_height(context) {
+        let next_height = node.local.get_next_height();
+        if let Some(anchor_height) = get_distant_anchor_height(node) {
             loop {
                 let heights = find_descending_range(next_height, anchor_height, &covered)?;
-                if !request_prefix(context, &mut heights.clone(), &is_source) {
+                if !request_prefix(node, fetcher, actions, &mut heights.clone(), &is_source) {
                     return Some(heights);
                 }
                 covered.insert(heights);
@@ -257,24 +271,24 @@ impl HeaderSync {
         let lookahead = MIN_LOOKAHEAD_HEIGHTS + self.extra_lookahead;
         let window_end = (next_height + lookahead) / CHECKPOINT_INTERVAL * CHECKPOINT_INTERVAL + 1;
         covered.gaps(&(next_height..window_end)).find_map(|mut gap| {
-            while !gap.is_empty() && request_prefix(context, &mut gap, &is_source) {}
+            while !gap.is_empty() && request_prefix(node, fetcher, actions, &mut gap, &is_source) {}
             (!gap.is_empty()).then_some(gap)
         })
     }
 }
 
 /// Whether a response with `heights` need not wait for other headers.
-fn is_verifiable(context: &Context, heights: &Range<u64>) -> bool {
-    match get_distant_anchor_height(context) {
-        Some(anchor_height) => heights.end > anchor_height || heights.end <= context.local.get_next_height(),
-        None => heights.start <= get_anchor_height(context).unwrap_or(context.local.get_next_height()),
+fn is_verifiable(node: &NodeState, heights: &Range<u64>) -> bool {
+    match get_distant_anchor_height(node) {
+        Some(anchor_height) => heights.end > anchor_height || heights.end <= node.local.get_next_height(),
+        None => heights.start <= get_anchor_height(node).unwrap_or(node.local.get_next_height()),
     }
 }
 
 /// Whether a peer may be on a longer branch, since none of its tips has matched.
-pub(crate) fn has_unmatched_longer_chain(context: &Context) -> bool {
-    let next_heights = context.local.get_next_height() + 1..=get_max_plausible_next_height(context);
-    context.peers.iter().any(|(_, peer)| {
+pub(crate) fn has_unmatched_longer_chain(node: &NodeState, fetcher: &Fetcher) -> bool {
+    let next_heights = node.local.get_next_height() + 1..=get_max_plausible_next_height(node);
+    fetcher.peers.iter().any(|(_, peer)| {
         matches!(peer.fork_check, ForkCheck::Idle { matched_tip: None, .. })
             && next_heights.contains(&peer.get_next_height())
     })
@@ -282,7 +296,9 @@ pub(crate) fn has_unmatched_longer_chain(context: &Context) -> bool {
 
 /// Requests a prefix of `gap` and removes it from `gap`. Returns false if no peer that `is_source` accepts was asked.
 fn request_prefix(
-    context: &mut Context,
+    node: &NodeState,
+    fetcher: &mut Fetcher,
+    actions: &mut Actions,
     gap: &mut Range<u64>,
     is_source: impl Fn(ConnectionId, &Peer) -> bool,
 ) -> bool {
@@ -293,25 +309,25 @@ fn request_prefix(
     let takes_last_request = |connection: ConnectionId, peer: &Peer| {
         !peer.has_trust_capacity(1)
             && (peer.is_on_probation() || peer.get_next_height() - start < MAX_TIP_RANGE_LENGTH)
-            && context
+            && fetcher
                 .requests
                 .iter_source_claims(Requester::Headers, connection..=connection)
                 .next()
                 .is_some()
     };
-    let sources = context.peers.iter().filter(|&(connection, peer)| {
+    let sources = fetcher.peers.iter().filter(|&(connection, peer)| {
         peer.get_next_height() > start && is_source(connection, peer) && !takes_last_request(connection, peer)
     });
     let sources = Vec::from_iter(sources.map(|entry| entry.0));
     // For an overdue need the engine draws any peer, and one that cannot reach the anchor would be asked without end.
-    if sources.is_empty() && get_anchor_height(context).is_some() {
+    if sources.is_empty() && get_anchor_height(node).is_some() {
         return false;
     }
     let narrow_need = |need: &mut Need, peer: &Peer| {
         gap.start = end.min(peer.get_next_height());
         *need = create_need(start..gap.start);
     };
-    context.get_engine().fetch_part(create_need(start..end), &sources, narrow_need).is_some()
+    fetcher.get_engine(node, actions).fetch_part(create_need(start..end), &sources, narrow_need).is_some()
 }
 
 /// Whether a request to `peer` is too unlikely to succeed to keep its heights from being requested elsewhere.
@@ -320,10 +336,10 @@ fn is_speculative(peer: &Peer, max_next_height: u64) -> bool {
 }
 
 /// The longest chain that the local clock allows. The clock may be slow, so this only ranks peers.
-fn get_max_plausible_next_height(context: &Context) -> u64 {
-    context.local.get_tip().map_or(u64::MAX, |tip| {
+fn get_max_plausible_next_height(node: &NodeState) -> u64 {
+    node.local.get_tip().map_or(u64::MAX, |tip| {
         let elapsed_blocks =
-            context.now.unix_ms.saturating_sub(tip.timestamp_ms) / context.config.block_interval_ms;
+            node.now.unix_ms.saturating_sub(tip.timestamp_ms) / node.config.block_interval_ms;
         tip.height + 1 + elapsed_blocks + PLAUSIBLE_EXCESS_BLOCKS
     })
 }

@@ -15,7 +15,9 @@ use crate::history::reads::ReadNeeds;
 use crate::history::rebuild::{MAX_OPEN_EPOCHS, Rebuild};
 use crate::history::slices::SliceKeeper;
 use crate::history::streams::Streams;
-use crate::state::context::Context;
+use crate::peers::Peering;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
 use crate::wire::message::MAX_BODY_BATCH_BYTES;
 
 /// Droplets are preferred to raw bodies once peers offer this many percent of the symbol count.
@@ -70,19 +72,21 @@ impl Needs {
     }
 
     /// A stale tip alone may be that of a halted chain, and a peer's claim alone may be false.
-    pub(crate) fn review_headers(&mut self, context: &Context, is_tip_stale: bool) {
-        let (now, next_height) = (context.get_time(), context.local.get_next_height());
+    pub(crate) fn review_headers(&mut self, node: &NodeState, fetcher: &Fetcher, is_tip_stale: bool) {
+        let (now, next_height) = (node.get_time(), node.local.get_next_height());
         self.header_progress.take_if(|(height, _)| *height != next_height);
         let (_, since) = *self.header_progress.get_or_insert((next_height, now));
         self.are_headers_pending = is_tip_stale
-            && next_height < context.local.sync_heights.end
+            && next_height < node.local.sync_heights.end
             && now < since + HEADER_STALL_TIME
-            && context.peers.iter().any(|(_, peer)| peer.get_next_height() > next_height);
+            && fetcher.peers.iter().any(|(_, peer)| peer.get_next_height() > next_height);
     }
 
     pub(crate) fn update(
         &mut self,
-        context: &Context,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
         streams: &Streams,
         rebuild: &Rebuild,
         slices: &SliceKeeper,
@@ -91,37 +95,37 @@ impl Needs {
     ) {
         // An epoch that the output turns out to need would be fetched twice.
         let store_epochs =
-            iter_store_epochs(context, rebuild, deferred_epochs, &self.preemption.postponed_epochs)
-                .filter(|&epoch| !streams.is_epoch_unscanned(&context.local, epoch));
-        let checked_epoch = self.checked_epoch.filter(|&epoch| !context.local.has_all_bodies(epoch));
+            iter_store_epochs(node, fetcher, rebuild, deferred_epochs, &self.preemption.postponed_epochs)
+                .filter(|&epoch| !streams.is_epoch_unscanned(&node.local, epoch));
+        let checked_epoch = self.checked_epoch.filter(|&epoch| !node.local.has_all_bodies(epoch));
         let store_epochs = checked_epoch.into_iter().chain(store_epochs);
         let Admission { whole_epochs, read_ranges, idle_epochs, disk_epoch, spare_bytes } =
-            admit_epochs(context, streams, rebuild, slices, store_epochs, &self.preemption);
+            admit_epochs(node, fetcher, streams, rebuild, slices, store_epochs, &self.preemption);
         (self.disk_epoch, self.reads.spare_bytes) = (disk_epoch, spare_bytes);
         self.idle_epochs = idle_epochs.into_iter().map(|epoch| epoch..epoch + 1).collect();
         (self.coded_epochs, self.raw_epochs, self.reads.ranges) = (Vec::new(), Vec::new(), read_ranges);
         self.reserve_blocked_epochs.clear();
-        let is_raw_trusted = context.get_time() >= self.raw_distrusted_until;
+        let is_raw_trusted = node.get_time() >= self.raw_distrusted_until;
         for epoch in whole_epochs {
             // Such bodies would be pruned on arrival, and fetched again.
-            let local = &context.local;
+            let local = &node.local;
             let is_prunable =
                 local.has_slice(epoch) && local.is_saved(epoch) && !streams.is_epoch_awaited(local, epoch);
             // The decoder completes a partly raw epoch. Any other retained one would be downloaded twice.
-            let is_raw_too_slow = context.get_time() < self.raw_slow_until
+            let is_raw_too_slow = node.get_time() < self.raw_slow_until
                 && (!is_retained(epoch) || local.get_raw_epochs().contains(&epoch))
                 && !local.lacks_only_new_bodies(epoch)
-                && count_offered_droplets(context, epoch) >= context.config.coding.symbol_count.into();
+                && count_offered_droplets(fetcher, epoch) >= node.config.coding.symbol_count.into();
             // A consumer's epoch may use the reserve, so that it gets its blocks or the error of the full disk.
             let has_disk_space =
-                !is_reserve_exceeded(context, epoch, &self.raw_epochs, self.are_headers_pending)
+                !is_reserve_exceeded(node, fetcher, epoch, &self.raw_epochs, self.are_headers_pending)
                     || streams.is_epoch_awaited(local, epoch);
             if !has_disk_space
-                && is_reserve_exceeded(context, epoch, &[], self.are_headers_pending)
-                && is_offered_raw(context, epoch)
-                && (count_offered_droplets(context, epoch) < context.config.coding.symbol_count.into()
+                && is_reserve_exceeded(node, fetcher, epoch, &[], self.are_headers_pending)
+                && is_offered_raw(node, fetcher, epoch)
+                && (count_offered_droplets(fetcher, epoch) < node.config.coding.symbol_count.into()
                     || rebuild
-                        .get_stall_time(context.get_time(), epoch)
+                        .get_stall_time(node.get_time(), epoch)
                         .is_some_and(|time| time >= CODED_STALL_TIME))
             {
                 self.reserve_blocked_epochs.push(epoch);
@@ -131,27 +135,28 @@ impl Needs {
                 && !rebuild.has_fetch(epoch)
                 && !is_prunable
                 && !is_raw_too_slow
-                && (is_raw_preferred(context, epoch) || is_retained(epoch) && is_offered_raw(context, epoch))
-                && may_fetch_raw(context, epoch, &self.raw_epochs);
+                && (is_raw_preferred(node, fetcher, epoch)
+                    || is_retained(epoch) && is_offered_raw(node, fetcher, epoch))
+                && may_fetch_raw(node, peering, fetcher, epoch, &self.raw_epochs);
             if !is_raw_preferred {
                 self.coded_epochs.push(epoch);
             }
             if is_raw_preferred
                 || has_disk_space
-                    && self.needs_raw_fallback(context, rebuild, epoch)
-                    && may_fetch_raw(context, epoch, &self.raw_epochs)
+                    && self.needs_raw_fallback(node, fetcher, rebuild, epoch)
+                    && may_fetch_raw(node, peering, fetcher, epoch, &self.raw_epochs)
             {
                 self.raw_epochs.push(epoch);
             }
         }
         // An epoch that was just sealed can be encoded and pruned only once it is whole, and its last bodies take no
         // decoder. So they do not wait behind the history that a joiner rebuilds.
-        for epoch in context.local.iter_partial_raw_epochs() {
-            if !context.local.has_slice(epoch)
-                && context.local.lacks_only_new_bodies(epoch)
+        for epoch in node.local.iter_partial_raw_epochs() {
+            if !node.local.has_slice(epoch)
+                && node.local.lacks_only_new_bodies(epoch)
                 && !self.coded_epochs.contains(&epoch)
                 && !self.raw_epochs.contains(&epoch)
-                && is_raw_preferred(context, epoch)
+                && is_raw_preferred(node, fetcher, epoch)
             {
                 self.raw_epochs.push(epoch);
             }
@@ -162,26 +167,26 @@ impl Needs {
     ///
     /// Where enough droplets are offered, a peel usually stalls only because their holders are busy, also with the
     /// requests for earlier epochs. Bodies would then put an epoch on disk that the network has saved.
-    fn needs_raw_fallback(&self, context: &Context, rebuild: &Rebuild, epoch: u64) -> bool {
-        let get_stall_time = |epoch| rebuild.get_stall_time(context.get_time(), epoch);
+    fn needs_raw_fallback(&self, node: &NodeState, fetcher: &Fetcher, rebuild: &Rebuild, epoch: u64) -> bool {
+        let get_stall_time = |epoch| rebuild.get_stall_time(node.get_time(), epoch);
         let Some(stall_time) = get_stall_time(epoch) else { return false };
-        if !has_enough_droplets(context, epoch) {
-            return stall_time >= CODED_STALL_TIME || is_offered_raw(context, epoch);
+        if !has_enough_droplets(node, fetcher, epoch) {
+            return stall_time >= CODED_STALL_TIME || is_offered_raw(node, fetcher, epoch);
         }
         (self.coded_epochs.iter().filter(|&&epoch| !rebuild.is_complete(epoch)))
             .all(|&epoch| get_stall_time(epoch).is_some_and(|time| time >= SUPPLIED_STALL_TIME))
     }
 
     /// An offer is only a claim. Peers that offer bodies and never send them must not keep droplets away.
-    pub(crate) fn watch_raw_progress(&mut self, context: &Context, bodies: &BodyFetcher) {
-        let now = context.get_time();
+    pub(crate) fn watch_raw_progress(&mut self, node: &NodeState, fetcher: &Fetcher, bodies: &BodyFetcher) {
+        let now = node.get_time();
         let Some(&epoch) = self.raw_epochs.iter().find(|epoch| !self.coded_epochs.contains(epoch)) else {
             return self.raw_progress = None;
         };
         let state = (
             epoch,
-            context.local.count_missing_bodies(epoch),
-            bodies.count_pieces(context.local.get_heights(epoch)),
+            node.local.count_missing_bodies(epoch),
+            bodies.count_pieces(node.local.get_heights(epoch)),
         );
         if self.raw_progress.is_none_or(|((last_epoch, ..), _)| last_epoch != epoch) {
             self.raw_started_at = now;
@@ -193,7 +198,7 @@ impl Needs {
         let since =
             self.raw_progress.filter(|(last_state, _)| *last_state == state).map_or(now, |(_, since)| since);
         self.raw_progress = Some((state, since));
-        let latency_s = context.peers.typical.get_latency_s(MAX_BODY_BATCH_BYTES);
+        let latency_s = fetcher.peers.typical.get_latency_s(MAX_BODY_BATCH_BYTES);
         if now > since + RAW_STALL_TIME + Duration::from_secs_f64(RAW_STALL_LATENCY_COUNT * latency_s) {
             self.raw_distrusted_until = now + RAW_DISTRUST_TIME;
         }
@@ -201,20 +206,21 @@ impl Needs {
 }
 
 /// The ranges of epochs that the node rebuilds only to verify their bodies.
-pub(crate) fn list_unverified_epochs(context: &Context) -> Vec<Range<u64>> {
-    if context.config.is_full_rebuild { context.local.get_unverified_slices() } else { Vec::new() }
+pub(crate) fn list_unverified_epochs(node: &NodeState) -> Vec<Range<u64>> {
+    if node.config.is_full_rebuild { node.local.get_unverified_slices() } else { Vec::new() }
 }
 
 /// The epochs that the store needs, in order.
 ///
 /// The slices of `deferred_epochs` are being copied. A rebuild of one that has started continues.
 fn iter_store_epochs(
-    context: &Context,
+    node: &NodeState,
+    fetcher: &Fetcher,
     rebuild: &Rebuild,
     deferred_epochs: &RangeSet<u64>,
     postponed_epochs: &RangeSet<u64>,
 ) -> impl Iterator<Item = u64> {
-    let local = &context.local;
+    let local = &node.local;
     let inventory = local.get_inventory();
     let undeferred_ranges: Vec<_> =
         local.get_missing_slices().iter().flat_map(|epochs| deferred_epochs.gaps(epochs)).collect();
@@ -222,7 +228,7 @@ fn iter_store_epochs(
         Vec::from_iter(undeferred_ranges.iter().flat_map(|epochs| postponed_epochs.gaps(epochs)));
     let started_epochs = rebuild.iter_open_epochs().filter(|epoch| deferred_epochs.contains(epoch));
     // A full rebuild also verifies the epochs whose slice an earlier run copied.
-    let copied_epochs = list_unverified_epochs(context).into_iter().flatten();
+    let copied_epochs = list_unverified_epochs(node).into_iter().flatten();
     // Parts of epochs would else accumulate on disk until the rebuild of history reaches them.
     let unencoded_epochs = Vec::from_iter(
         (local.iter_partial_raw_epochs())
@@ -243,28 +249,28 @@ fn iter_store_epochs(
         .chain(undeferred_ranges.into_iter().flatten())
         .chain(copied_epochs)
         .chain(inventory.disputed_epoch.filter(|epoch| !postponed_epochs.contains(epoch)))
-        .filter(|&epoch| !context.slice_backlog.contains(epoch))
+        .filter(|&epoch| !node.slice_backlog.contains(epoch))
         .take(MAX_OPEN_EPOCHS);
     // Part of a raw epoch can neither check holders nor be deleted, until the epoch is whole in either form.
     let partial_epochs = local.iter_partial_raw_epochs().filter(|&epoch| {
         let can_complete = || {
-            has_enough_droplets(context, epoch)
-                || (!rebuild.is_complete(epoch) && is_raw_preferred(context, epoch))
+            has_enough_droplets(node, fetcher, epoch)
+                || (!rebuild.is_complete(epoch) && is_raw_preferred(node, fetcher, epoch))
         };
-        local.has_slice(epoch) && context.get_proof(epoch).is_none() && can_complete()
+        local.has_slice(epoch) && node.get_proof(epoch).is_none() && can_complete()
     });
     missing_slices.chain(partial_epochs.take(MAX_OPEN_EPOCHS)).filter(|&epoch| !local.has_all_bodies(epoch))
 }
 
 /// Whether the epoch is still being relayed, or is offered raw while few droplets are.
-fn is_raw_preferred(context: &Context, epoch: u64) -> bool {
-    if is_offered_raw(context, epoch) {
-        return context.local.lacks_only_new_bodies(epoch) || !has_enough_droplets(context, epoch);
+fn is_raw_preferred(node: &NodeState, fetcher: &Fetcher, epoch: u64) -> bool {
+    if is_offered_raw(node, fetcher, epoch) {
+        return node.local.lacks_only_new_bodies(epoch) || !has_enough_droplets(node, fetcher, epoch);
     }
     // A header spreads faster than its body, so just after a seal no peer has the whole epoch.
-    let first_height = context.local.get_heights(epoch).start;
-    context.local.lacks_only_new_bodies(epoch)
-        && context.peers.iter().any(|(_, peer)| {
+    let first_height = node.local.get_heights(epoch).start;
+    node.local.lacks_only_new_bodies(epoch)
+        && fetcher.peers.iter().any(|(_, peer)| {
             !peer.is_suspect()
                 && !peer.has_slice(epoch)
                 && peer.announcement.raw_heights.contains(&first_height)
@@ -272,20 +278,20 @@ fn is_raw_preferred(context: &Context, epoch: u64) -> bool {
 }
 
 /// Whether one peer offers all missing bodies of the epoch.
-fn is_offered_raw(context: &Context, epoch: u64) -> bool {
-    let heights = context.local.get_heights(epoch);
-    let gaps: Vec<_> = context.local.get_inventory().raw_heights.gaps(&heights).collect();
+fn is_offered_raw(node: &NodeState, fetcher: &Fetcher, epoch: u64) -> bool {
+    let heights = node.local.get_heights(epoch);
+    let gaps: Vec<_> = node.local.get_inventory().raw_heights.gaps(&heights).collect();
     let offers_gaps = |peer| gaps.iter().all(|gap| find_offer(peer, gap).as_ref() == Some(gap));
-    context.peers.iter().any(|(_, peer)| !peer.is_suspect() && offers_gaps(peer))
+    fetcher.peers.iter().any(|(_, peer)| !peer.is_suspect() && offers_gaps(peer))
 }
 
-pub(crate) fn has_enough_droplets(context: &Context, epoch: u64) -> bool {
-    count_offered_droplets(context, epoch) * 100
-        >= u64::from(context.config.coding.symbol_count) * PREFERRED_DROPLET_PERCENT
+pub(crate) fn has_enough_droplets(node: &NodeState, fetcher: &Fetcher, epoch: u64) -> bool {
+    count_offered_droplets(fetcher, epoch) * 100
+        >= u64::from(node.config.coding.symbol_count) * PREFERRED_DROPLET_PERCENT
 }
 
-fn count_offered_droplets(context: &Context, epoch: u64) -> u64 {
-    let holders = context.peers.iter().filter(|(_, peer)| peer.has_slice(epoch));
+fn count_offered_droplets(fetcher: &Fetcher, epoch: u64) -> u64 {
+    let holders = fetcher.peers.iter().filter(|(_, peer)| peer.has_slice(epoch));
     let slices: FxHashSet<_> = holders.map(|(_, peer)| peer.announcement.slice).collect();
     slices.len() as u64 * u64::from(SLICE_DROPLET_COUNT)
 }

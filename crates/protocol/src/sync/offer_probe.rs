@@ -5,7 +5,8 @@
 use rand::RngExt;
 
 use super::Claims;
-use crate::state::context::Context;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
 use crate::wire::ids::ConnectionId;
 use crate::wire::message::Request;
 
@@ -21,10 +22,15 @@ pub(crate) struct OfferProbe {
 
 impl OfferProbe {
     /// Keeps those of `epochs` that the verified peer offers. If none remains, it probes the first.
-    pub(crate) fn retain_verified_epochs(&mut self, context: &mut Context, epochs: &mut Vec<u64>) {
-        let local = &context.local;
+    pub(crate) fn retain_verified_epochs(
+        &mut self,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        epochs: &mut Vec<u64>,
+    ) {
+        let local = &node.local;
         let first_heights = epochs.first().map(|&epoch| local.get_heights(epoch));
-        let source = self.verified_source.and_then(|connection| context.peers.get(connection));
+        let source = self.verified_source.and_then(|connection| fetcher.peers.get(connection));
         epochs.retain(|&epoch| {
             source.is_some_and(|peer| {
                 peer.offers_response(&Request::Bodies { heights: local.get_heights(epoch) })
@@ -35,15 +41,15 @@ impl OfferProbe {
         // The response to a former probe would be stored.
         if let Some(heights) = probed_heights
             && !self.height.is_some_and(|height| heights.contains(&height))
-            && self.find_requested_height(context).is_none()
+            && self.find_requested_height(fetcher).is_none()
         {
-            self.height = Some(context.rng.random_range(heights));
+            self.height = Some(fetcher.rng.random_range(heights));
         }
     }
 
     /// The height of the probe that is under way.
-    pub(crate) fn find_requested_height(&self, context: &Context) -> Option<u64> {
-        self.height.filter(|&height| Claims::new(context).contains(height))
+    pub(crate) fn find_requested_height(&self, fetcher: &Fetcher) -> Option<u64> {
+        self.height.filter(|&height| Claims::new(fetcher).contains(height))
     }
 
     pub(super) fn get_active_height(&self) -> Option<u64> {

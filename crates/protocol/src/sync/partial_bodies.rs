@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::state::context::Context;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
+use crate::wire::event::Actions;
 use crate::wire::job::Job;
 use crate::wire::message::Control;
 use crate::wire::piece::PieceMask;
@@ -67,23 +69,25 @@ impl PartialBodies {
     /// Frees the pieces of bodies that were stored by other means, or that have expired and are not being fetched.
     pub(super) fn evict_bodies(
         &mut self,
-        context: &mut Context,
-        is_fetching: impl Fn(&Context, u64) -> bool,
+        node: &NodeState,
+        fetcher: &Fetcher,
+        actions: &mut Actions,
+        is_fetching: impl Fn(&Fetcher, u64) -> bool,
     ) {
         self.bodies.retain(|&height, body| {
-            let is_evicted = context.local.get_inventory().raw_heights.contains(&height)
-                || (context.get_time() > body.updated_at + PARTIAL_BODY_LIFETIME
-                    && !is_fetching(context, height));
+            let is_evicted = node.local.get_inventory().raw_heights.contains(&height)
+                || (node.get_time() > body.updated_at + PARTIAL_BODY_LIFETIME
+                    && !is_fetching(fetcher, height));
             if is_evicted {
-                context.actions.run_job(Job::DiscardPieces(height));
+                actions.run_job(Job::DiscardPieces(height));
             }
             !is_evicted
         });
     }
 
     /// Tells each subscriber of the new pieces that it may lack.
-    pub(super) fn offer_pieces(&mut self, context: &mut Context) {
-        let now = context.get_time();
+    pub(super) fn offer_pieces(&mut self, node: &NodeState, fetcher: &Fetcher, actions: &mut Actions) {
+        let now = node.get_time();
         if now < self.next_offer_at {
             return;
         }
@@ -94,9 +98,9 @@ impl PartialBodies {
                 continue;
             }
             self.next_offer_at = now + OFFER_INTERVAL;
-            for (connection, peer) in context.peers.iter() {
+            for (connection, peer) in fetcher.peers.iter() {
                 if peer.announcement.is_subscribed && new_pieces & !peer.get_pieces(height) != 0 {
-                    context.actions.send_control(connection, Control::Pieces { height, pieces });
+                    actions.send_control(connection, Control::Pieces { height, pieces });
                 }
             }
         }

@@ -7,9 +7,11 @@ use cistern_code::SLICE_DROPLET_COUNT;
 use super::Claims;
 use super::needs::{Needs, has_enough_droplets};
 use crate::fetch::Peer;
+use crate::peers::Peering;
 use crate::saved_rule::{Tally, Verdict};
-use crate::state::context::Context;
+use crate::state::fetcher::Fetcher;
 use crate::state::holders::{describe_claim, describe_record, has_too_few_claims};
+use crate::state::node::NodeState;
 
 /// A node that holds this many sealed epochs raw fetches no further one that the network may have saved.
 pub const MAX_RETAINED_EPOCH_COUNT: usize = 8;
@@ -27,27 +29,34 @@ const MAX_PARTIAL_EPOCH_COUNT: usize = 4;
 ///
 /// While `needs.are_headers_pending`, the blocks may belong to a sealed epoch. The node would complete
 /// that one even within its disk reserve.
-pub(super) fn may_fetch_unsealed(context: &Context, needs: &Needs) -> bool {
-    let local = &context.local;
-    let may_exceed_reserve =
-        needs.are_headers_pending && !has_spare_room(context, local.get_epoch_count(), &needs.raw_epochs);
+pub(super) fn may_fetch_unsealed(
+    node: &NodeState,
+    peering: &Peering,
+    fetcher: &Fetcher,
+    needs: &Needs,
+) -> bool {
+    let local = &node.local;
+    let may_exceed_reserve = needs.are_headers_pending
+        && !has_spare_room(node, fetcher, local.get_epoch_count(), &needs.raw_epochs);
     let waiting_epochs = (local.iter_partial_raw_epochs())
-        .filter(|&epoch| !local.has_slice(epoch) && has_enough_droplets(context, epoch))
-        .filter(|&epoch| !has_too_few_claims(context, epoch, context.config.max_holders_per_subnet));
+        .filter(|&epoch| !local.has_slice(epoch) && has_enough_droplets(node, fetcher, epoch))
+        .filter(|&epoch| {
+            !has_too_few_claims(node, peering, fetcher, epoch, node.config.max_holders_per_subnet)
+        });
     local.get_inventory().raw_heights.overlaps(&local.get_unsealed_sync_heights())
         || !may_exceed_reserve
             && waiting_epochs.take(MAX_PARTIAL_EPOCH_COUNT).count() < MAX_PARTIAL_EPOCH_COUNT
-            && !is_join_budget_spent(context, needs)
+            && !is_join_budget_spent(node, peering, fetcher, needs)
 }
 
 /// Whether the node still lacks available history, and has `MAX_RETAINED_EPOCH_COUNT` whole, partial or requested raw
 /// epochs, of which the network may have saved one.
 ///
 /// A slow joiner has too few connections for a proof, so the peers that it has not dialed and the suspects count too.
-fn is_join_budget_spent(context: &Context, needs: &Needs) -> bool {
-    let local = &context.local;
+fn is_join_budget_spent(node: &NodeState, peering: &Peering, fetcher: &Fetcher, needs: &Needs) -> bool {
+    let local = &node.local;
     let mut raw_epochs = local.get_raw_epochs().clone();
-    let claims = Claims::new(context);
+    let claims = Claims::new(fetcher);
     let requested_epochs = claims.iter_heights().map(|height| local.find_epoch(height));
     raw_epochs.extend(requested_epochs.map(|epoch| epoch..epoch + 1));
     raw_epochs.remove(local.get_epoch_count()..u64::MAX);
@@ -58,10 +67,11 @@ fn is_join_budget_spent(context: &Context, needs: &Needs) -> bool {
         (missing_slices.iter().flat_map(|epochs| needs.idle_epochs.gaps(epochs)).flatten())
             .any(|epoch| !local.has_all_bodies(epoch) && !local.lacks_only_new_bodies(epoch))
     };
-    let may_be_saved = |epoch| {
-        !is_kept_raw_by_most_holders(context, epoch, |peer| !peer.info.is_introduced)
-            && !is_kept_raw_by_most_holders(context, epoch, |peer| peer.info.is_outbound)
-            && count_possible_holders(context, epoch, |_| true).get_verdict(&context.config.coding)
+    let may_be_saved = |epoch: u64| {
+        !is_kept_raw_by_most_holders(node, fetcher, epoch, |peer| !peer.info.is_introduced)
+            && !is_kept_raw_by_most_holders(node, fetcher, epoch, |peer| peer.info.is_outbound)
+            && count_possible_holders(node, peering, fetcher, epoch, |_| true)
+                .get_verdict(&node.config.coding)
                 != Verdict::NotSaved
     };
     newest_epochs.len() == MAX_RETAINED_EPOCH_COUNT
@@ -73,14 +83,20 @@ fn is_join_budget_spent(context: &Context, needs: &Needs) -> bool {
 ///
 /// Few connected holders do not make an epoch unsaved: discovery may be slow, and one peer with an archive would then
 /// fill the disk. Past the budget, the node therefore waits for droplets or for a prune, unless the epoch is unsaved.
-pub(crate) fn may_fetch_raw(context: &Context, epoch: u64, fetched_epochs: &[u64]) -> bool {
-    let raw_epochs = context.local.get_raw_epochs();
+pub(crate) fn may_fetch_raw(
+    node: &NodeState,
+    peering: &Peering,
+    fetcher: &Fetcher,
+    epoch: u64,
+    fetched_epochs: &[u64],
+) -> bool {
+    let raw_epochs = node.local.get_raw_epochs();
     let new_epochs = fetched_epochs.iter().copied().filter(|epoch| !raw_epochs.contains(epoch));
     raw_epochs.contains(&epoch)
         || raw_epochs.iter().cloned().flatten().chain(new_epochs).count() < MAX_RETAINED_EPOCH_COUNT
-        || is_kept_raw_by_most_holders(context, epoch, |peer| !peer.info.is_introduced)
-        || is_kept_raw_by_most_holders(context, epoch, |peer| peer.info.is_outbound)
-        || !context.peering.is_discovering() && has_too_few_holders(context, epoch)
+        || is_kept_raw_by_most_holders(node, fetcher, epoch, |peer| !peer.info.is_introduced)
+        || is_kept_raw_by_most_holders(node, fetcher, epoch, |peer| peer.info.is_outbound)
+        || !peering.is_discovering() && has_too_few_holders(node, peering, fetcher, epoch)
 }
 
 /// Whether starting `epoch` besides `fetched_epochs` would use the disk reserve for a join that cannot end even with it.
@@ -88,14 +104,15 @@ pub(crate) fn may_fetch_raw(context: &Context, epoch: u64, fetched_epochs: &[u64
 /// A join that needs no more epochs raw than the disk has room for may use the reserve. While `are_headers_pending`,
 /// that number is unknown.
 pub(super) fn is_reserve_exceeded(
-    context: &Context,
+    node: &NodeState,
+    fetcher: &Fetcher,
     epoch: u64,
     fetched_epochs: &[u64],
     are_headers_pending: bool,
 ) -> bool {
-    let local = &context.local;
+    let local = &node.local;
     let Some(spare_count) = local.get_inventory().spare_epoch_count else { return false };
-    if local.get_raw_epochs().contains(&epoch) || has_spare_room(context, epoch, fetched_epochs) {
+    if local.get_raw_epochs().contains(&epoch) || has_spare_room(node, fetcher, epoch, fetched_epochs) {
         return false;
     }
     let max_count =
@@ -104,26 +121,31 @@ pub(super) fn is_reserve_exceeded(
     let next_epochs =
         missing_epochs.filter(|epoch| !local.get_raw_epochs().contains(epoch)).take(max_count + 1);
     are_headers_pending
-        || next_epochs.filter(|&epoch| !has_enough_droplets(context, epoch)).count() > max_count
+        || next_epochs.filter(|&epoch| !has_enough_droplets(node, fetcher, epoch)).count() > max_count
 }
 
 /// Whether `epoch` fits outside the disk reserve, besides `fetched_epochs` and the other epochs in progress.
-fn has_spare_room(context: &Context, epoch: u64, fetched_epochs: &[u64]) -> bool {
-    let local = &context.local;
+fn has_spare_room(node: &NodeState, fetcher: &Fetcher, epoch: u64, fetched_epochs: &[u64]) -> bool {
+    let local = &node.local;
     let Some(spare_count) = local.get_inventory().spare_epoch_count else { return true };
     // These will take disk space that `spare_count` still includes.
     let mut started_epochs = BTreeSet::from_iter(fetched_epochs.iter().copied());
     started_epochs.extend(local.iter_partial_raw_epochs().filter(|&epoch| !local.has_slice(epoch)));
-    started_epochs.extend(Claims::new(context).iter_heights().map(|height| local.find_epoch(height)));
+    started_epochs.extend(Claims::new(fetcher).iter_heights().map(|height| local.find_epoch(height)));
     started_epochs.retain(|&started| started != epoch && started < local.get_epoch_count());
     spare_count > started_epochs.len() as u64
 }
 
 /// Made-up addresses and slices cannot hide this. One subnet is no majority, since it may just have answered first.
-fn is_kept_raw_by_most_holders(context: &Context, epoch: u64, is_witness: fn(&Peer) -> bool) -> bool {
-    let heights = context.local.get_heights(epoch);
+fn is_kept_raw_by_most_holders(
+    node: &NodeState,
+    fetcher: &Fetcher,
+    epoch: u64,
+    is_witness: fn(&Peer) -> bool,
+) -> bool {
+    let heights = node.local.get_heights(epoch);
     let count_subnets = |is_counted: &dyn Fn(&Peer) -> bool| {
-        let peers = context.peers.iter().filter(|(_, peer)| is_witness(peer) && is_counted(peer));
+        let peers = fetcher.peers.iter().filter(|(_, peer)| is_witness(peer) && is_counted(peer));
         BTreeSet::from_iter(peers.map(|(_, peer)| peer.info.subnet)).len()
     };
     let is_raw = |peer: &Peer| peer.announcement.raw_heights.overlaps(&heights);
@@ -132,32 +154,43 @@ fn is_kept_raw_by_most_holders(context: &Context, epoch: u64, is_witness: fn(&Pe
 }
 
 /// Whether `epoch` is not saved even if every address that remains to be dialed is a holder.
-pub(crate) fn has_too_few_holders(context: &Context, epoch: u64) -> bool {
-    let tally = count_possible_holders(context, epoch, |peer| !peer.is_suspect());
-    tally.get_verdict(&context.config.coding) == Verdict::NotSaved
+pub(crate) fn has_too_few_holders(
+    node: &NodeState,
+    peering: &Peering,
+    fetcher: &Fetcher,
+    epoch: u64,
+) -> bool {
+    let tally = count_possible_holders(node, peering, fetcher, epoch, |peer| !peer.is_suspect());
+    tally.get_verdict(&node.config.coding) == Verdict::NotSaved
 }
 
 /// Whether the same peers, and the suspects, have fewer droplets of `epoch` than it has symbols.
 ///
 /// A saturated local link makes every holder a suspect. An epoch that a low `min_saved_slices` saves is excluded, since
 /// the node would prune it and fetch it again.
-pub(crate) fn has_lost_holders(context: &Context, epoch: u64) -> bool {
-    let (coding, tally) = (&context.config.coding, count_possible_holders(context, epoch, |_| true));
+pub(crate) fn has_lost_holders(node: &NodeState, peering: &Peering, fetcher: &Fetcher, epoch: u64) -> bool {
+    let (coding, tally) =
+        (&node.config.coding, count_possible_holders(node, peering, fetcher, epoch, |_| true));
     tally.claimed_count < coding.min_saved_slices
         && tally.claimed_count * SLICE_DROPLET_COUNT < coding.symbol_count.into()
 }
 
 /// Counts the connected holders of `epoch` that `is_counted` accepts, and every address that remains to be dialed.
-fn count_possible_holders(context: &Context, epoch: u64, is_counted: fn(&Peer) -> bool) -> Tally {
-    let claimants = context
+fn count_possible_holders(
+    node: &NodeState,
+    peering: &Peering,
+    fetcher: &Fetcher,
+    epoch: u64,
+    is_counted: fn(&Peer) -> bool,
+) -> Tally {
+    let claimants = fetcher
         .peers
         .iter()
         .filter(|(_, peer)| peer.has_durable_slice(epoch) && is_counted(peer) && !peer.info.is_introduced);
-    let mut holders = Vec::from_iter(claimants.map(|(_, peer)| describe_claim(context, peer)));
-    let records =
-        context.peering.iter_undialed_records().chain(context.peering.iter_congested_records(context.now));
+    let mut holders = Vec::from_iter(claimants.map(|(_, peer)| describe_claim(peering, peer)));
+    let records = peering.iter_undialed_records().chain(peering.iter_congested_records(node.now));
     holders.extend(
         BTreeMap::from_iter(records.map(|record| (record.key, describe_record(record)))).into_values(),
     );
-    context.config.get_saved_rule().count_holders(&holders)
+    node.config.get_saved_rule().count_holders(&holders)
 }

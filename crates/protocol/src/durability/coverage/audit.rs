@@ -20,11 +20,14 @@ use super::schedule::AuditKind;
 use crate::durability::overlaps::sum_overlaps;
 use crate::fetch::{Lateness, Need, PendingRequest, Priority, Requester};
 use crate::history::reads::PeelSession;
+use crate::peers::Peering;
 use crate::saved_rule::{Holder, Response, Verdict};
-use crate::state::context::Context;
+use crate::state::fetcher::Fetcher;
 use crate::state::holders::{
     CongestedHolders, describe_claim, describe_reached_peer, is_dialable, is_permanent, list_holders,
 };
+use crate::state::node::NodeState;
+use crate::wire::event::Actions;
 use crate::wire::ids::{ConnectionId, PeerKey, RequestId};
 use crate::wire::message::Request;
 use crate::wire::read_job::ReadStep;
@@ -125,7 +128,7 @@ pub(super) struct Audit {
 
 impl Audit {
     pub(super) fn new(
-        context: &Context,
+        node: &NodeState,
         epoch: u64,
         graph: DropletGraph,
         kind: AuditKind,
@@ -136,7 +139,7 @@ impl Audit {
             epoch,
             kind,
             is_background,
-            epoch_count: context.local.get_epoch_count(),
+            epoch_count: node.local.get_epoch_count(),
             raw_epochs: RangeSet::new(),
             graph,
             candidates: Vec::new(),
@@ -146,12 +149,12 @@ impl Audit {
             request_count: 0,
             received_bytes: 0,
             sample_durations: Vec::new(),
-            started_at: context.get_time(),
+            started_at: node.get_time(),
             timeout,
-            dialing_since: context.get_time(),
+            dialing_since: node.get_time(),
             replacement_count: 0,
-            progress_at: context.get_time(),
-            last_growth: (context.get_time(), 0),
+            progress_at: node.get_time(),
+            last_growth: (node.get_time(), 0),
             is_selection_due: false,
             has_reached_target: false,
         }
@@ -198,7 +201,9 @@ impl Audit {
 
     pub(super) fn handle_verdict(
         &mut self,
-        context: &Context,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
         ReadStep { source, droplet, .. }: ReadStep,
         is_correct: bool,
     ) {
@@ -208,9 +213,9 @@ impl Audit {
         };
         let Some(index) = self.candidates.iter().position(is_sender) else { return };
         let candidate = &mut self.candidates[index];
-        (candidate.attempt, self.is_selection_due, self.progress_at) = (None, true, context.get_time());
+        (candidate.attempt, self.is_selection_due, self.progress_at) = (None, true, node.get_time());
         if is_correct {
-            let duration = context.get_time() - candidate.requested_at;
+            let duration = node.get_time() - candidate.requested_at;
             self.sample_durations
                 .insert(self.sample_durations.partition_point(|&other| other < duration), duration);
         }
@@ -218,11 +223,11 @@ impl Audit {
             self.fail_candidate(index);
         } else if droplet.slot >= SLICE_DROPLET_COUNT {
             candidate.live.repair_droplets =
-                context.repair_lists.get_droplets(self.epoch, candidate.connection).to_vec();
+                fetcher.repair_lists.get_droplets(self.epoch, candidate.connection).to_vec();
         } else if candidate.sample == Some(droplet) {
             candidate.state = SampleState::Passed;
             self.passed_slices.insert(candidate.holder.slice);
-            self.has_reached_target = self.has_enough_slices(context);
+            self.has_reached_target = self.has_enough_slices(node, peering, fetcher);
         }
     }
 
@@ -233,21 +238,21 @@ impl Audit {
         }
     }
 
-    fn has_enough_slices(&self, context: &Context) -> bool {
-        let coding = &context.config.coding;
+    fn has_enough_slices(&self, node: &NodeState, peering: &Peering, fetcher: &Fetcher) -> bool {
+        let coding = &node.config.coding;
         let target_count = get_audit_target_count(coding);
         self.passed_slices.len() >= target_count as usize
-            && self.count_holders(context).0.iter().all(|(_, tally)| {
+            && self.count_holders(node, peering, fetcher).0.iter().all(|(_, tally)| {
                 tally.verified_count >= target_count && tally.get_verdict(coding) == Verdict::Saved
             })
     }
 
     /// Follows the holdings of this node and of the candidates. After a seal, the slices of the new epoch appear over seconds.
-    pub(super) fn update_holdings(&mut self, context: &Context) {
-        self.raw_epochs.extend(context.local.get_complete_raw_epochs().iter().cloned());
+    pub(super) fn update_holdings(&mut self, node: &NodeState, fetcher: &Fetcher) {
+        self.raw_epochs.extend(node.local.get_complete_raw_epochs().iter().cloned());
         self.raw_epochs.remove(self.epoch..self.epoch + 1);
         for Candidate { connection, live, .. } in &mut self.candidates {
-            if let Some(peer) = context.peers.get(*connection)
+            if let Some(peer) = fetcher.peers.get(*connection)
                 && peer.announcement.slice == live.slice
                 && peer.announcement.slice_epochs != live.epochs
                 && peer.has_durable_slice(self.epoch)
@@ -258,20 +263,20 @@ impl Audit {
     }
 
     /// Adds the peers that have become candidates, and checks whether the other claimants can be dialed.
-    pub(super) fn add_candidates(&mut self, context: &mut Context) {
-        self.congested_holders.record_peers(context);
-        let (dialable, undialed): (Vec<_>, Vec<_>) = (context.peers.iter())
+    pub(super) fn add_candidates(&mut self, node: &NodeState, peering: &mut Peering, fetcher: &Fetcher) {
+        self.congested_holders.record_peers(peering, fetcher);
+        let (dialable, undialed): (Vec<_>, Vec<_>) = (fetcher.peers.iter())
             .filter(|(_, peer)| peer.has_durable_slice(self.epoch) && !self.keys.contains(&peer.info.key))
-            .partition(|(_, peer)| is_dialable(context, peer));
-        undialed.iter().for_each(|(_, peer)| context.peering.request_dial(context.now, peer.info.key));
-        let claims: Vec<Holder> = dialable.iter().map(|(_, peer)| describe_claim(context, peer)).collect();
+            .partition(|(_, peer)| is_dialable(peering, peer));
+        undialed.iter().for_each(|(_, peer)| peering.request_dial(node.now, peer.info.key));
+        let claims: Vec<Holder> = dialable.iter().map(|(_, peer)| describe_claim(peering, peer)).collect();
         // A group has no more candidates than it may count, or a holder that fails could try again under a new key.
-        let mut quota = Quota::new(context.config.max_holders_per_subnet);
+        let mut quota = Quota::new(node.config.max_holders_per_subnet);
         if !claims.is_empty() {
             self.candidates.iter().for_each(|candidate| _ = quota.admit_peer(candidate.holder.ip));
         }
         for ((connection, peer), holder) in dialable.into_iter().zip(claims) {
-            if self.candidates.len() >= get_size_limit(context) || !quota.admit_peer(holder.ip) {
+            if self.candidates.len() >= get_size_limit(node) || !quota.admit_peer(holder.ip) {
                 continue;
             }
             self.keys.insert(peer.info.key);
@@ -285,7 +290,7 @@ impl Audit {
             self.candidates.push(Candidate {
                 connection,
                 key: peer.info.key,
-                is_permanent: is_permanent(context, peer),
+                is_permanent: is_permanent(peering, peer),
                 holder,
                 live,
                 state,
@@ -295,28 +300,33 @@ impl Audit {
                 requested_at: Duration::ZERO,
                 droplets: droplets.map(|id| (id, self.graph.get_neighbors(id))).collect(),
             });
-            self.progress_at = context.get_time();
+            self.progress_at = node.get_time();
         }
         if self.candidates.len() * 100 > self.last_growth.1 * (100 + MIN_GROWTH_PERCENT) {
-            self.last_growth = (context.get_time(), self.candidates.len());
+            self.last_growth = (node.get_time(), self.candidates.len());
         }
         self.is_selection_due = true;
     }
 
-    pub(super) fn request_droplets(&mut self, context: &mut Context, session: &PeelSession) {
+    pub(super) fn request_droplets(
+        &mut self,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+        session: &PeelSession,
+    ) {
         if !self.is_selection_due || self.has_reached_target {
             return;
         }
         let priority = if self.is_background { Priority::Background } else { Priority::Bulk };
-        let max_request_count =
-            get_size_limit(context).min(MAX_REQUESTS_PER_CANDIDATE * self.candidates.len());
-        for active_count in self.count_live_attempts(context, 1)..MAX_ACTIVE_REQUEST_COUNT {
+        let max_request_count = get_size_limit(node).min(MAX_REQUESTS_PER_CANDIDATE * self.candidates.len());
+        for active_count in self.count_live_attempts(node, fetcher, 1)..MAX_ACTIVE_REQUEST_COUNT {
             if self.request_count >= max_request_count
-                || !context.requests.is_admitted(Requester::Audit, priority)
+                || !fetcher.requests.is_admitted(Requester::Audit, priority)
             {
                 return;
             }
-            let Some((index, droplet)) = self.select_droplet(context, session, active_count) else {
+            let Some((index, droplet)) = self.select_droplet(node, fetcher, session, active_count) else {
                 return self.is_selection_due = false;
             };
             let candidate = &mut self.candidates[index];
@@ -325,8 +335,8 @@ impl Audit {
             let request = Request::Droplet { epoch: self.epoch, droplet };
             let need = Need::new(Requester::Audit, priority, request, session.map.symbol_bytes);
             candidate.attempt =
-                context.get_engine().fetch_from(need, candidate.connection).zip(Some(droplet));
-            candidate.requested_at = context.get_time();
+                fetcher.get_engine(node, actions).fetch_from(need, candidate.connection).zip(Some(droplet));
+            candidate.requested_at = node.get_time();
             self.request_count += 1;
         }
     }
@@ -335,11 +345,12 @@ impl Audit {
     /// Returns the candidate's index too.
     fn select_droplet(
         &self,
-        context: &mut Context,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
         session: &PeelSession,
         active_count: usize,
     ) -> Option<(usize, DropletId)> {
-        let (now, peers, rng) = (context.get_time(), &context.peers, &mut context.rng);
+        let (now, peers, rng) = (node.get_time(), &fetcher.peers, &mut fetcher.rng);
         let count_unknown = |neighbors: &[SymbolIndex]| session.iter_unknown(neighbors).take(3).count();
         let available = self.candidates.iter().enumerate().filter(|(_, candidate)| {
             candidate.attempt.is_none()
@@ -362,7 +373,7 @@ impl Audit {
                 candidate.state == SampleState::Passed && candidate.live.repair_droplets.is_empty()
             });
             unchecked.find_map(|(index, candidate)| {
-                let droplets = context.repair_lists.get_droplets(self.epoch, candidate.connection).iter();
+                let droplets = fetcher.repair_lists.get_droplets(self.epoch, candidate.connection).iter();
                 Some((
                     index,
                     *droplets.filter(|&&id| count_unknown(&self.graph.get_neighbors(id)) <= 1).choose(rng)?,
@@ -395,8 +406,8 @@ impl Audit {
     /// Counts the droplets that are on time, arriving or being verified. A holder that keeps a request in its queue,
     /// while it answers others, counts as busy and cannot prolong the audit.
     /// So does one whose response is incomplete after `timeout_count` timeouts.
-    fn count_live_attempts(&self, context: &Context, timeout_count: u32) -> usize {
-        let now = context.get_time();
+    fn count_live_attempts(&self, node: &NodeState, fetcher: &Fetcher, timeout_count: u32) -> usize {
+        let now = node.get_time();
         // Until a droplet has arrived, the local link may be the cause, and further requests would slow it more.
         let timeout = (self.sample_durations.get(self.sample_durations.len() / 2))
             .map_or((now - self.started_at) / 2, |&median| SAMPLE_TIMEOUT_FACTOR * median)
@@ -412,29 +423,34 @@ impl Audit {
             .filter_map(|candidate| Some((candidate.attempt?.0, candidate.requested_at)));
         attempts
             .filter(|&(id, requested_at)| {
-                context.requests.get(id).is_none_or(|pending| is_live(pending, requested_at))
+                fetcher.requests.get(id).is_none_or(|pending| is_live(pending, requested_at))
             })
             .count()
     }
 
     /// Returns the tally of each epoch, and the verified holders that count.
-    fn count_holders(&self, context: &Context) -> (Tallies, Vec<&LiveHolder>) {
+    fn count_holders(
+        &self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
+    ) -> (Tallies, Vec<&LiveHolder>) {
         let candidates = self.candidates.iter().filter(|candidate| candidate.state != SampleState::Failed);
         let describe_candidate = |candidate: &Candidate| {
-            let peer = context.peers.get(candidate.connection);
+            let peer = fetcher.peers.get(candidate.connection);
             let response = match candidate.state {
                 SampleState::Passed => Response::Verified,
-                _ => peer.map_or(Response::Unresponsive, |peer| describe_claim(context, peer).response),
+                _ => peer.map_or(Response::Unresponsive, |peer| describe_claim(peering, peer).response),
             };
             Holder { response, ..candidate.holder }
         };
         let mut holders: Vec<Holder> = candidates.clone().map(describe_candidate).collect();
         let (candidate_count, all_epochs) = (holders.len(), RangeSet::from_iter(Some(0..self.epoch_count)));
-        holders.extend(self.congested_holders.list_holders(context));
-        let rule = context.config.get_saved_rule();
+        holders.extend(self.congested_holders.list_holders(node, peering));
+        let rule = node.config.get_saved_rule();
         let mut tallies = rule.list_contributions(&holders);
         // An audit deletes nothing and confirms no former peer, so an expired announcement must not raise the alarm.
-        let reached_peers = context.peering.iter_reached_peers(context.now, self.epoch);
+        let reached_peers = peering.iter_reached_peers(node.now, self.epoch);
         holders.extend(
             (reached_peers.filter(|peer| !self.keys.contains(&peer.record.key)))
                 .map(|peer| describe_reached_peer(&peer, peer.is_announced)),
@@ -449,78 +465,85 @@ impl Audit {
     }
 
     /// Whether a verdict of "saved" holds without the holders that may be a `rebuild` of release 0.1.0.
-    pub(super) fn has_enough_permanent_holders(&self, context: &Context) -> bool {
+    pub(super) fn has_enough_permanent_holders(
+        &self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
+    ) -> bool {
         let passed = self.candidates.iter().filter(|candidate| candidate.state == SampleState::Passed);
         let permanent = passed.clone().filter(|candidate| candidate.is_permanent);
         passed.clone().all(|candidate| candidate.is_permanent) || {
             let verified = permanent.map(|candidate| (candidate.key, candidate.holder)).collect();
-            let holders = list_holders(context, self.epoch, &verified);
-            context.config.get_saved_rule().prove_saved(self.epoch, &holders).is_some()
+            let holders = list_holders(node, peering, fetcher, self.epoch, &verified);
+            node.config.get_saved_rule().prove_saved(self.epoch, &holders).is_some()
         }
     }
 
-    pub(super) fn is_finished(&self, context: &Context) -> bool {
-        let now = context.get_time();
+    pub(super) fn is_finished(&self, node: &NodeState, peering: &Peering, fetcher: &Fetcher) -> bool {
+        let now = node.get_time();
         let is_exhausted = now >= self.last_growth.0 + GROWTH_TIME && !self.is_selection_due;
         let is_connecting = || {
-            let unannounced = context.peers.iter().filter(|(_, peer)| peer.announcement.tip.is_none());
+            let unannounced = fetcher.peers.iter().filter(|(_, peer)| peer.announcement.tip.is_none());
             let mut keys = unannounced
                 .map(|(_, peer)| peer.info.key)
-                .chain(context.peering.iter_undialed_records().map(|record| record.key));
+                .chain(peering.iter_undialed_records().map(|record| record.key));
             keys.any(|key| !self.keys.contains(&key))
         };
         let is_quiet = (is_exhausted || now >= self.progress_at + QUIET_TIME)
-            && self.count_live_attempts(context, FINAL_TIMEOUT_COUNT) == 0
+            && self.count_live_attempts(node, fetcher, FINAL_TIMEOUT_COUNT) == 0
             && (now >= self.dialing_since + MAX_DIAL_WAIT || !is_connecting());
-        self.has_reached_target || is_quiet || self.has_timed_out(context)
+        self.has_reached_target || is_quiet || self.has_timed_out(node)
     }
 
     /// Continues a finished audit with other holders, and returns true, if those that gave no sample take the connections
     /// that it needs. A third of late liars would else raise the alarm in a network of any size.
-    pub(super) fn replace_pending_holders(&mut self, context: &mut Context) -> bool {
+    pub(super) fn replace_pending_holders(
+        &mut self,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &Fetcher,
+        actions: &mut Actions,
+    ) -> bool {
         let max_outbound_count =
-            get_checked_holder_count(&context.config.coding).min(context.config.peering.max_outbound_count);
+            get_checked_holder_count(&node.config.coding).min(node.config.peering.max_outbound_count);
         if self.kind != AuditKind::Sampling
             || self.is_background
             || self.replacement_count == MAX_REPLACEMENT_COUNT
-            || self.has_timed_out(context)
-            || 100 * context.peering.get_outbound_count() < MIN_CONNECTED_PERCENT * max_outbound_count
-            || context.peering.iter_undialed_records().all(|record| self.keys.contains(&record.key))
+            || self.has_timed_out(node)
+            || 100 * peering.get_outbound_count() < MIN_CONNECTED_PERCENT * max_outbound_count
+            || peering.iter_undialed_records().all(|record| self.keys.contains(&record.key))
         {
             return false;
         }
         let pending = self.candidates.iter().filter(|candidate| {
             candidate.state != SampleState::Passed
-                && context.peers.get(candidate.connection).is_some_and(|peer| peer.info.is_outbound)
+                && fetcher.peers.get(candidate.connection).is_some_and(|peer| peer.info.is_outbound)
         });
         let connections = Vec::from_iter(pending.map(|candidate| candidate.connection));
-        let AuditSummary { live_slice_count, busy_holder_count, .. } = self.summarize(context).summary;
+        let AuditSummary { live_slice_count, busy_holder_count, .. } =
+            self.summarize(node, peering, fetcher).summary;
         // Where most holders are busy, further dials would add to their load.
         if connections.is_empty()
-            || !(busy_holder_count..get_alarm_slice_count(&context.config.coding)).contains(&live_slice_count)
+            || !(busy_holder_count..get_alarm_slice_count(&node.config.coding)).contains(&live_slice_count)
         {
             return false;
         }
         for connection in connections {
-            context.peering.drop_peer(
-                context.now,
-                connection,
-                "gave an audit no sample",
-                &mut context.actions,
-            );
+            peering.drop_peer(node.now, connection, "gave an audit no sample", actions);
         }
-        let now = context.get_time();
+        let now = node.get_time();
         (self.dialing_since, self.progress_at, self.last_growth) = (now, now, (now, self.candidates.len()));
         self.replacement_count += 1;
         true
     }
 
-    pub(super) fn has_timed_out(&self, context: &Context) -> bool {
-        context.get_time() >= self.started_at + self.timeout
+    pub(super) fn has_timed_out(&self, node: &NodeState) -> bool {
+        node.get_time() >= self.started_at + self.timeout
     }
 
-    pub(super) fn summarize(&self, context: &Context) -> AuditResult {
-        let (tallies, holders) = self.count_holders(context);
+    pub(super) fn summarize(&self, node: &NodeState, peering: &Peering, fetcher: &Fetcher) -> AuditResult {
+        let (tallies, holders) = self.count_holders(node, peering, fetcher);
         let holders: Vec<LiveHolder> = holders.into_iter().cloned().collect();
         let count_candidates = |predicate: &dyn Fn(&Candidate) -> bool| {
             self.candidates.iter().filter(|candidate| predicate(candidate)).count() as u32
@@ -528,7 +551,7 @@ impl Audit {
         let summary = AuditSummary {
             epoch: self.epoch,
             epoch_count: self.epoch_count,
-            finished_unix_ms: context.now.unix_ms,
+            finished_unix_ms: node.now.unix_ms,
             has_reached_target: self.has_reached_target,
             claimed_holder_count: self.candidates.len() as u32,
             failed_holder_count: count_candidates(&|candidate| candidate.state == SampleState::Failed),
@@ -544,8 +567,8 @@ impl Audit {
     }
 }
 
-fn get_size_limit(context: &Context) -> usize {
-    let coding = &context.config.coding;
+fn get_size_limit(node: &NodeState) -> usize {
+    let coding = &node.config.coding;
     // With a low `min_saved_slices`, the peel needs more holders than the target does.
     (LIMIT_PER_TARGET_SLICE * get_audit_target_count(coding) as usize).max(coding.symbol_count.into())
 }

@@ -36,10 +36,13 @@ use crate::history::manifests::{JoinCause, SliceJoin};
 use crate::history::reads::Reads;
 use crate::history::rebuild::Rebuild;
 use crate::history::streams::Streams;
+use crate::peers::Peering;
 use crate::saved_rule::{Tally, Verdict};
-use crate::state::context::Context;
+use crate::state::fetcher::Fetcher;
 use crate::state::holders::is_limited_by_subnet_cap;
+use crate::state::node::NodeState;
 use crate::sync::needs::Needs;
+use crate::wire::event::Actions;
 use crate::wire::job::Job;
 use crate::wire::read_job::{ReadOutcome, ReadStep};
 
@@ -70,11 +73,11 @@ pub(crate) struct Coverage {
 }
 
 impl Coverage {
-    pub(crate) fn new(context: &mut Context) -> Self {
+    pub(crate) fn new(node: &NodeState, fetcher: &mut Fetcher) -> Self {
         Self {
             audit: None,
             is_audit_paused: false,
-            schedule: AuditSchedule::new(context),
+            schedule: AuditSchedule::new(node, fetcher),
             requested_audit: None,
             running_request: None,
             is_join_waiting: false,
@@ -100,8 +103,8 @@ impl Coverage {
     }
 
     /// The epoch whose holders an audit or a repair needs.
-    pub(crate) fn get_epoch(&self, context: &Context) -> Option<u64> {
-        let audit = self.audit.as_ref().filter(|audit| audit.needs_holders(context.get_time()));
+    pub(crate) fn get_epoch(&self, node: &NodeState) -> Option<u64> {
+        let audit = self.audit.as_ref().filter(|audit| audit.needs_holders(node.get_time()));
         audit.map(|audit| audit.epoch).or_else(|| self.repairer.get_epoch())
     }
 
@@ -123,7 +126,7 @@ impl Coverage {
 
     pub(crate) fn handle_response(
         &mut self,
-        context: &mut Context,
+        actions: &mut Actions,
         reads: &mut Reads,
         pending: &PendingRequest,
         payload: Buffer,
@@ -132,7 +135,7 @@ impl Coverage {
             && let Some(session) = reads.sessions.get_mut(&audit.epoch)
             && let Some(droplet) = audit.accept_response(pending.id, payload.len() as u64)
         {
-            session.verify_droplet(context, droplet, Some((pending.connection, payload)));
+            session.verify_droplet(actions, droplet, Some((pending.connection, payload)));
         }
     }
 
@@ -143,28 +146,38 @@ impl Coverage {
         }
     }
 
-    pub(crate) fn handle_read_outcome(&mut self, context: &mut Context, outcome: &ReadOutcome) {
+    pub(crate) fn handle_read_outcome(
+        &mut self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+        outcome: &ReadOutcome,
+    ) {
         let (ReadOutcome::Opened { epoch, .. } | ReadOutcome::Resolved { step: ReadStep { epoch, .. }, .. }) =
             *outcome;
         let Some(audit) = self.audit.as_mut().filter(|audit| audit.epoch == epoch) else { return };
         match *outcome {
             ReadOutcome::Opened { result: Ok(_), .. } => {}
             ReadOutcome::Resolved { step, result: Ok(is_correct) } => {
-                audit.handle_verdict(context, step, is_correct)
+                audit.handle_verdict(node, peering, fetcher, step, is_correct)
             }
-            _ => self.end_audit(context),
+            _ => self.end_audit(node, peering, fetcher, actions),
         }
     }
 
     /// Starts or interrupts background work according to the node's other `needs`, and adds its own.
     pub(crate) fn review_needs(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         needs: &mut Needs,
         streams: &Streams,
         rebuild: &Rebuild,
     ) {
-        let local = &context.local;
+        let local = &node.local;
         // A node that has stored no slice has nothing to repair, and keeps searching for its first epoch.
         let lacks_only_idle_slices = local.get_missing_slices().iter().all(|epochs| {
             needs.idle_epochs.gaps(epochs).next().is_none() && !local.get_inventory().slice_epochs.is_empty()
@@ -172,131 +185,159 @@ impl Coverage {
         let is_rebuilt_for_read = |epoch| {
             streams.iter_windows(local).any(|window| window.is_read && window.next_epoch == epoch)
                 && rebuild
-                    .get_stall_time(context.get_time(), epoch)
+                    .get_stall_time(node.get_time(), epoch)
                     .is_none_or(|time| time < MAX_PAUSED_STALL_TIME)
         };
         let is_any_urgent = needs.is_any_urgent(&needs.coded_epochs);
         // Reads may follow each other faster than an audit ends, so they only pause it.
         self.is_audit_paused = is_any_urgent
-            && self.audit.as_ref().is_some_and(|audit| !audit.has_timed_out(context))
+            && self.audit.as_ref().is_some_and(|audit| !audit.has_timed_out(node))
             && needs
                 .coded_epochs
                 .iter()
                 .all(|&epoch| needs.idle_epochs.contains(&epoch) || is_rebuilt_for_read(epoch));
         if is_any_urgent && !self.is_audit_paused {
-            self.interrupt_audit(context);
+            self.interrupt_audit(node, peering, fetcher, actions);
             self.repairer.end_repair();
         } else if self.is_join_waiting && self.requested_audit.is_some() && !self.is_running() {
-            self.start_audit(context, AuditKind::Sampling);
+            self.start_audit(node, fetcher, AuditKind::Sampling);
         } else if !needs.is_any_urgent(&needs.raw_epochs) && !self.is_running() && lacks_only_idle_slices {
-            let due_kind = self.schedule.poll_due(context);
+            let due_kind = self.schedule.poll_due(node, peering, fetcher);
             match self.requested_audit.map(|_| AuditKind::Sampling).or(due_kind) {
-                Some(kind) => self.start_audit(context, kind),
-                None => self.repairer.start_repair(context),
+                Some(kind) => self.start_audit(node, fetcher, kind),
+                None => self.repairer.start_repair(node, fetcher),
             }
         }
         needs.reads.audit_epoch =
             self.audit.as_ref().filter(|audit| audit.kind == AuditKind::Sampling).map(|audit| audit.epoch);
-        self.repairer.add_needs(context, needs);
+        self.repairer.add_needs(node, needs);
     }
 
     pub(crate) fn poll(
         &mut self,
-        context: &mut Context,
+        node: &mut NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         rebuild: &Rebuild,
         reads: &mut Reads,
         is_tick: bool,
     ) {
-        self.repairer.poll(context, rebuild, reads);
+        self.repairer.poll(node, fetcher, actions, rebuild, reads);
         let Some(audit) = &mut self.audit else { return };
         if audit.must_yield() {
             tracing::info!(epoch = audit.epoch, "postponed an audit: most holders are busy");
-            return self.end_audit(context);
+            return self.end_audit(node, peering, fetcher, actions);
         }
         if is_tick {
-            audit.update_holdings(context);
-            audit.add_candidates(context);
+            audit.update_holdings(node, fetcher);
+            audit.add_candidates(node, peering, fetcher);
         }
         if self.is_audit_paused {
-            return audit.reset_quiet_time(context.get_time());
+            return audit.reset_quiet_time(node.get_time());
         }
         if let Some(session) = reads.sessions.get(&audit.epoch).filter(|_| audit.kind == AuditKind::Sampling)
         {
-            audit.request_droplets(context, session);
+            audit.request_droplets(node, fetcher, actions, session);
         }
         if (is_tick || audit.has_reached_target)
-            && audit.is_finished(context)
-            && !audit.replace_pending_holders(context)
+            && audit.is_finished(node, peering, fetcher)
+            && !audit.replace_pending_holders(node, peering, fetcher, actions)
         {
-            let result = audit.summarize(context);
-            if let Some(audit) = self.take_audit(context) {
-                self.apply_result(context, result, &audit);
+            let result = audit.summarize(node, peering, fetcher);
+            if let Some(audit) = self.take_audit(node, peering, fetcher, actions) {
+                self.apply_result(node, peering, fetcher, actions, result, &audit);
             }
         }
     }
 
-    fn start_audit(&mut self, context: &mut Context, kind: AuditKind) {
-        if context.local.get_epoch_count() == 0 {
+    fn start_audit(&mut self, node: &NodeState, fetcher: &mut Fetcher, kind: AuditKind) {
+        if node.local.get_epoch_count() == 0 {
             return;
         }
         let is_background = self.requested_audit.is_none()
             && kind == AuditKind::Sampling
-            && !self.schedule.is_periodic_due(context.get_time());
+            && !self.schedule.is_periodic_due(node.get_time());
         // Periodic audits stay random, or holders could keep only the epoch that is next.
         self.running_request = self.requested_audit.take();
         let epoch = (self.running_request.flatten())
-            .or_else(|| find_estimated_epoch(context).filter(|_| is_background))
-            .unwrap_or_else(|| self.draw_epoch(context));
-        let Some(graph) = context.local.get_epoch(epoch).map(|summary| context.create_graph(summary)) else {
+            .or_else(|| find_estimated_epoch(node).filter(|_| is_background))
+            .unwrap_or_else(|| self.draw_epoch(node, fetcher));
+        let Some(graph) = node.local.get_epoch(epoch).map(|summary| node.create_graph(summary)) else {
             return;
         };
-        self.audit =
-            Some(Audit::new(context, epoch, graph, kind, is_background, self.schedule.audit_timeout));
+        self.audit = Some(Audit::new(node, epoch, graph, kind, is_background, self.schedule.audit_timeout));
     }
 
     /// Draws uniformly, except that half of the audits check an epoch with an alarming estimate.
-    fn draw_epoch(&self, context: &mut Context) -> u64 {
-        let alarm_count = get_alarm_slice_count(&context.config.coding);
+    fn draw_epoch(&self, node: &NodeState, fetcher: &mut Fetcher) -> u64 {
+        let alarm_count = get_alarm_slice_count(&node.config.coding);
         let audited_count = self.result.as_ref().map_or(0, |result| result.summary.live_slice_count);
-        match self.find_lowest_epoch(context) {
+        match self.find_lowest_epoch(node) {
             Some((epoch, tally))
-                if tally.verified_count < alarm_count.min(audited_count) && context.rng.random() =>
+                if tally.verified_count < alarm_count.min(audited_count) && fetcher.rng.random() =>
             {
                 epoch
             }
-            _ => context.rng.random_range(0..context.local.get_epoch_count()),
+            _ => fetcher.rng.random_range(0..node.local.get_epoch_count()),
         }
     }
 
     /// Ends the audit, if one runs, in favor of other work. A requested one is repeated afterwards, and a periodic one soon.
-    fn interrupt_audit(&mut self, context: &mut Context) {
-        let Some(audit) = self.take_audit(context) else { return };
+    fn interrupt_audit(
+        &mut self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+    ) {
+        let Some(audit) = self.take_audit(node, peering, fetcher, actions) else { return };
         self.requested_audit = self.requested_audit.or(self.running_request);
         if audit.kind == AuditKind::Sampling && !audit.is_background {
-            self.schedule.expedite_periodic_audit(context);
+            self.schedule.expedite_periodic_audit(node, fetcher);
         }
     }
 
-    fn end_audit(&mut self, context: &mut Context) {
-        self.take_audit(context);
+    fn end_audit(
+        &mut self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+    ) {
+        self.take_audit(node, peering, fetcher, actions);
     }
 
     /// Ends the audit, if one runs, and returns it.
-    fn take_audit(&mut self, context: &mut Context) -> Option<Audit> {
+    fn take_audit(
+        &mut self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+    ) -> Option<Audit> {
         let audit = self.audit.take()?;
-        context.requests.cancel_claims(Requester::Audit, |_| true, &mut context.actions);
+        fetcher.requests.cancel_claims(Requester::Audit, |_| true, actions);
         self.audit_count += u64::from(audit.kind == AuditKind::Sampling);
-        self.schedule.record_end(audit.kind, audit.is_finished(context));
+        self.schedule.record_end(audit.kind, audit.is_finished(node, peering, fetcher));
         if audit.kind == AuditKind::Sampling && !audit.is_background {
-            self.schedule.postpone_periodic_audit(context);
+            self.schedule.postpone_periodic_audit(node, fetcher);
         }
         Some(audit)
     }
 
-    fn apply_result(&mut self, context: &mut Context, result: AuditResult, audit: &Audit) {
+    fn apply_result(
+        &mut self,
+        node: &mut NodeState,
+        peering: &Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+        result: AuditResult,
+        audit: &Audit,
+    ) {
         let kind = audit.kind;
         let AuditSummary { epoch, epoch_count, live_slice_count, busy_holder_count, .. } = result.summary;
-        let coding = context.config.coding;
+        let coding = node.config.coding;
         let select_verdict =
             |verdict| select_epochs(&result.tallies, |tally| tally.get_verdict(&coding) == verdict);
         let is_unknown = select_verdict(Verdict::Unknown).contains(&epoch);
@@ -317,12 +358,12 @@ impl Coverage {
             let has_enough_claims = is_unknown
                 || result.tallies.get(&epoch).is_some_and(|tally| tally.claimed_count >= alarm_count);
             let has_shortfall = has_enough_claims && live_slice_count < alarm_count;
-            self.schedule.record_shortfall(context, has_shortfall, audit);
+            self.schedule.record_shortfall(node, fetcher, has_shortfall, audit);
         }
-        let is_shortfall_persistent = self.schedule.is_shortfall_persistent(context.get_time());
-        let had_alarm = self.describe_alarm(context).is_some();
+        let is_shortfall_persistent = self.schedule.is_shortfall_persistent(node.get_time());
+        let had_alarm = self.describe_alarm(node).is_some();
         let mut coded_tallies = result.tallies.clone();
-        let raw_epochs = context.local.get_complete_raw_epochs().union(&audit.raw_epochs);
+        let raw_epochs = node.local.get_complete_raw_epochs().union(&audit.raw_epochs);
         raw_epochs.for_each(|epochs| coded_tallies.remove(epochs));
         let low_tallies = coded_tallies.clone().into_iter().filter(|(_, tally)| match kind {
             AuditKind::Sampling => is_coverage_low(&coding, tally, is_shortfall_persistent),
@@ -343,21 +384,27 @@ impl Coverage {
             None => (low_tallies, kind),
         });
         self.schedule.recovery_slice_count =
-            find_lowest_coded(context, tallies).map(|(_, tally)| match alarm_kind {
+            find_lowest_coded(node, tallies).map(|(_, tally)| match alarm_kind {
                 AuditKind::Sampling => tally.get_required_count(&coding).max(get_alarm_slice_count(&coding)),
                 AuditKind::Census => tally.get_required_count(&coding),
             });
-        self.is_limited_by_subnet_cap = is_limited_by_subnet_cap(context, epoch);
+        self.is_limited_by_subnet_cap = is_limited_by_subnet_cap(node, peering, fetcher, epoch);
         if kind == AuditKind::Sampling {
             tracing::info!(epoch, live_slice_count, "audited an epoch");
-            self.record_saved_epochs(context, audit, select_verdict(Verdict::Saved));
+            self.record_saved_epochs(node, peering, fetcher, actions, audit, select_verdict(Verdict::Saved));
             // The repairs of the last conclusive audit continue. More would add to the load of busy holders.
             if !is_inconclusive {
-                self.repairer.plan_repairs(context, &result.summary, &coded_tallies, is_shortfall_persistent);
+                self.repairer.plan_repairs(
+                    node,
+                    fetcher,
+                    &result.summary,
+                    &coded_tallies,
+                    is_shortfall_persistent,
+                );
             }
             (self.result, self.coded_tallies) = (Some(Arc::new(result)), coded_tallies);
         }
-        match self.describe_alarm(context) {
+        match self.describe_alarm(node) {
             Some(alarm) => tracing::warn!("coverage alarm: {alarm}"),
             None if had_alarm => tracing::info!("the coverage alarm has ended"),
             None => {}
@@ -365,29 +412,37 @@ impl Coverage {
     }
 
     /// Marks only the epoch of `audit`. Its samples show nothing about the other `saved_epochs`, which are estimates.
-    fn record_saved_epochs(&mut self, context: &mut Context, audit: &Audit, saved_epochs: RangeSet<u64>) {
+    fn record_saved_epochs(
+        &mut self,
+        node: &mut NodeState,
+        peering: &Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+        audit: &Audit,
+        saved_epochs: RangeSet<u64>,
+    ) {
         let (audited_epochs, is_saved) = (audit.epoch..audit.epoch + 1, saved_epochs.contains(&audit.epoch));
-        let has_permanent_holders = audit.has_enough_permanent_holders(context);
+        let has_permanent_holders = audit.has_enough_permanent_holders(node, peering, fetcher);
         if has_permanent_holders {
-            context.proofs.estimated_epochs.extend(saved_epochs);
+            node.proofs.estimated_epochs.extend(saved_epochs);
         }
         if !is_saved {
-            context.proofs.estimated_epochs.remove(audited_epochs);
+            node.proofs.estimated_epochs.remove(audited_epochs);
         } else if has_permanent_holders
-            && iter_unconfirmed_epochs(context).any(|epochs| epochs.contains(&audit.epoch))
+            && iter_unconfirmed_epochs(node).any(|epochs| epochs.contains(&audit.epoch))
         {
-            self.schedule.record_confirmation(context, audit);
-            context.actions.run_job(Job::MarkSaved(audited_epochs));
+            self.schedule.record_confirmation(node, fetcher, audit);
+            actions.run_job(Job::MarkSaved(audited_epochs));
         }
     }
 
-    fn find_lowest_epoch(&self, context: &Context) -> Option<(u64, Tally)> {
-        find_lowest_coded(context, &self.coded_tallies)
+    fn find_lowest_epoch(&self, node: &NodeState) -> Option<(u64, Tally)> {
+        find_lowest_coded(node, &self.coded_tallies)
     }
 
-    fn describe_alarm(&self, context: &Context) -> Option<String> {
-        let (coding, (tallies, kind)) = (&context.config.coding, self.alarm.as_ref()?);
-        let (epoch, tally) = find_lowest_coded(context, tallies)?;
+    fn describe_alarm(&self, node: &NodeState) -> Option<String> {
+        let (coding, (tallies, kind)) = (&node.config.coding, self.alarm.as_ref()?);
+        let (epoch, tally) = find_lowest_coded(node, tallies)?;
         let Tally { verified_count, claimed_count, .. } = tally;
         let required_count = tally.get_required_count(coding);
         let count = match kind {
@@ -407,21 +462,21 @@ impl Coverage {
         Some(if self.is_limited_by_subnet_cap { format!("{alarm}; {SUBNET_CAP_CAUSE}") } else { alarm })
     }
 
-    pub(crate) fn get_status(&self, context: &Context) -> CoverageStatus {
-        let tally = self.find_lowest_epoch(context).map(|(_, tally)| tally);
-        let repair_epochs = context.local.get_inventory().repair_epochs.iter();
+    pub(crate) fn get_status(&self, node: &NodeState) -> CoverageStatus {
+        let tally = self.find_lowest_epoch(node).map(|(_, tally)| tally);
+        let repair_epochs = node.local.get_inventory().repair_epochs.iter();
         CoverageStatus {
             audit_count: self.audit_count,
             is_auditing: self.audit.is_some() || self.requested_audit.is_some(),
             live_slice_count: tally.map(|tally| tally.verified_count),
-            coverage_margin: tally.and_then(|tally| get_known_margin(&context.config.coding, &tally)),
-            coverage_alarm: self.describe_alarm(context),
+            coverage_margin: tally.and_then(|tally| get_known_margin(&node.config.coding, &tally)),
+            coverage_alarm: self.describe_alarm(node),
             repair_epoch_count: repair_epochs.map(|epochs| epochs.end - epochs.start).sum(),
         }
     }
 
-    pub(crate) fn take_snapshot(&self, context: &Context, epochs: Range<u64>) -> CoverageSnapshot {
-        CoverageSnapshot::new(context, self.get_status(context), self.result.clone(), epochs)
+    pub(crate) fn take_snapshot(&self, node: &NodeState, epochs: Range<u64>) -> CoverageSnapshot {
+        CoverageSnapshot::new(node, self.get_status(node), self.result.clone(), epochs)
     }
 }
 
@@ -434,13 +489,13 @@ fn select_unverified(coding: &CodingParameters, tallies: &Tallies, alarm_tallies
 }
 
 /// The lowest unconfirmed epoch that an audit of another epoch has estimated to be saved.
-fn find_estimated_epoch(context: &Context) -> Option<u64> {
-    let unconfirmed_epochs = RangeSet::from_iter(iter_unconfirmed_epochs(context));
-    unconfirmed_epochs.intersection(&context.proofs.estimated_epochs).next().map(|epochs| epochs.start)
+fn find_estimated_epoch(node: &NodeState) -> Option<u64> {
+    let unconfirmed_epochs = RangeSet::from_iter(iter_unconfirmed_epochs(node));
+    unconfirmed_epochs.intersection(&node.proofs.estimated_epochs).next().map(|epochs| epochs.start)
 }
 
 /// The least covered epoch of `tallies` that is not wholly raw here. A raw epoch is not at risk.
-fn find_lowest_coded(context: &Context, tallies: &Tallies) -> Option<(u64, Tally)> {
-    let local = &context.local;
+fn find_lowest_coded(node: &NodeState, tallies: &Tallies) -> Option<(u64, Tally)> {
+    let local = &node.local;
     find_lowest(tallies, local.get_complete_raw_epochs().gaps(&(0..local.get_epoch_count())))
 }

@@ -12,8 +12,10 @@ use super::report::AuditSummary;
 use crate::durability::overlaps::select_epochs;
 use crate::history::reads::Reads;
 use crate::history::rebuild::Rebuild;
-use crate::state::context::Context;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
 use crate::sync::needs::Needs;
+use crate::wire::event::Actions;
 use crate::wire::job::{Job, LocalError};
 
 /// A rebuild that gains no symbol for this long ends the repairs until the next audit.
@@ -51,7 +53,7 @@ impl Repairer {
             .or(self.queue.first().map(|epochs| epochs.start))
     }
 
-    pub(super) fn add_needs(&self, context: &Context, needs: &mut Needs) {
+    pub(super) fn add_needs(&self, node: &NodeState, needs: &mut Needs) {
         needs.reads.repair = None;
         match &self.repair {
             Some(Repair { epoch, symbols: Some(symbols), .. }) => {
@@ -61,7 +63,7 @@ impl Repairer {
                 // A paused output keeps the memory of its epoch.
                 if !needs.coded_epochs.is_empty()
                     && !needs.coded_epochs.contains(&repair.epoch)
-                    && needs.reads.spare_bytes < context.config.coding.epoch_bytes
+                    && needs.reads.spare_bytes < node.config.coding.epoch_bytes
                 {
                     needs.disk_epoch = Some(repair.epoch);
                 }
@@ -83,19 +85,20 @@ impl Repairer {
     /// also keep the announcement short.
     pub(super) fn plan_repairs(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
         summary: &AuditSummary,
         tallies: &Tallies,
         is_shortfall_persistent: bool,
     ) {
-        let coding = &context.config.coding;
+        let coding = &node.config.coding;
         let probability =
             compute_repair_probability(coding, summary.live_slice_count, summary.repair_droplet_count);
         self.queue.clear();
-        if !context.config.coverage.is_repair_enabled || !context.rng.random_bool(probability) {
+        if !node.config.coverage.is_repair_enabled || !fetcher.rng.random_bool(probability) {
             return;
         }
-        let local = &context.local;
+        let local = &node.local;
         let low_epochs =
             select_epochs(tallies, |tally| is_coverage_low(coding, tally, is_shortfall_persistent));
         self.queue = &low_epochs & &local.get_inventory().slice_epochs;
@@ -105,45 +108,48 @@ impl Repairer {
     }
 
     /// Starts the next repair if the rate limit allows it.
-    pub(super) fn start_repair(&mut self, context: &mut Context) {
-        if self.is_storing || context.get_time() < self.next_start_at {
+    pub(super) fn start_repair(&mut self, node: &NodeState, fetcher: &mut Fetcher) {
+        if self.is_storing || node.get_time() < self.next_start_at {
             return;
         }
         let Some(epoch) = self.find_next_epoch() else { return };
         self.queue.remove(epoch..epoch + 1);
-        let is_repaired = context.local.get_inventory().repair_epochs.contains(&epoch);
-        let Some(summary) = context.local.get_epoch(epoch).filter(|_| !is_repaired) else { return };
-        let graph = context.create_graph(summary);
-        let holders = context
+        let is_repaired = node.local.get_inventory().repair_epochs.contains(&epoch);
+        let Some(summary) = node.local.get_epoch(epoch).filter(|_| !is_repaired) else { return };
+        let graph = node.create_graph(summary);
+        let holders = fetcher
             .peers
             .iter()
             .filter(|(_, peer)| peer.has_durable_slice(epoch) && !peer.info.is_introduced);
         let offers = holders.flat_map(|(connection, peer)| {
-            let repair_droplets = context.repair_lists.get_droplets(epoch, connection).iter().copied();
+            let repair_droplets = fetcher.repair_lists.get_droplets(epoch, connection).iter().copied();
             DropletId::list_slice(peer.announcement.slice).chain(repair_droplets)
         });
-        let live_droplets = offers.chain(DropletId::list_slice(context.slice));
-        let droplets = select_repair_droplets(&graph, context.slice, live_droplets, &mut context.rng);
+        let live_droplets = offers.chain(DropletId::list_slice(node.slice));
+        let droplets = select_repair_droplets(&graph, node.slice, live_droplets, &mut fetcher.rng);
         let symbols = Some(droplets.iter().flat_map(|&droplet| graph.get_neighbors(droplet)).collect());
-        (self.repair, self.next_start_at) = (Some(Repair { epoch, droplets, symbols }), context.get_time());
+        (self.repair, self.next_start_at) = (Some(Repair { epoch, droplets, symbols }), node.get_time());
     }
 
     /// Mints the repair's droplets once the read cache or a decoder has their symbols.
-    pub(super) fn poll(&mut self, context: &mut Context, rebuild: &Rebuild, reads: &mut Reads) {
+    pub(super) fn poll(
+        &mut self,
+        node: &NodeState,
+        fetcher: &Fetcher,
+        actions: &mut Actions,
+        rebuild: &Rebuild,
+        reads: &mut Reads,
+    ) {
         let Some(&Repair { epoch, ref symbols, .. }) = self.repair.as_ref() else { return };
         let has_symbols = symbols.as_ref().map_or(rebuild.is_complete(epoch), |symbols| {
             reads.sessions.get(&epoch).is_some_and(|session| session.iter_unknown(symbols).next().is_none())
         });
-        self.charge_download(context, std::mem::take(&mut reads.repair_bytes));
+        self.charge_download(node, std::mem::take(&mut reads.repair_bytes));
         if let Some(Repair { droplets, symbols, .. }) = self.repair.take_if(|_| has_symbols) {
-            context.actions.run_job(Job::StoreRepairDroplets {
-                epoch,
-                droplets,
-                uses_cache: symbols.is_some(),
-            });
+            actions.run_job(Job::StoreRepairDroplets { epoch, droplets, uses_cache: symbols.is_some() });
             self.is_storing = true;
-        } else if rebuild.get_stall_time(context.get_time(), epoch).is_some_and(|time| time > STALL_TIMEOUT)
-            || context.get_local_error(context.get_time()).is_some()
+        } else if rebuild.get_stall_time(node.get_time(), epoch).is_some_and(|time| time > STALL_TIMEOUT)
+            || fetcher.get_local_error(node.get_time()).is_some()
         {
             tracing::warn!(epoch, "cannot fetch the symbols of a repair");
             self.queue.clear();
@@ -152,13 +158,10 @@ impl Repairer {
     }
 
     /// Makes a repair in `epoch` rebuild it whole.
-    pub(crate) fn handle_failed_peel(&mut self, context: &Context, epoch: u64) {
+    pub(crate) fn handle_failed_peel(&mut self, node: &NodeState, epoch: u64) {
         if self.repair.as_mut().is_some_and(|repair| repair.epoch == epoch && repair.symbols.take().is_some())
         {
-            self.charge_download(
-                context,
-                context.local.get_epoch(epoch).map_or(0, |summary| summary.body_bytes),
-            );
+            self.charge_download(node, node.local.get_epoch(epoch).map_or(0, |summary| summary.body_bytes));
         }
     }
 
@@ -167,14 +170,15 @@ impl Repairer {
         self.repair = None;
     }
 
-    fn charge_download(&mut self, context: &Context, byte_count: u64) {
-        let bytes_per_s = context.config.coverage.repair_bytes_per_s.get();
+    fn charge_download(&mut self, node: &NodeState, byte_count: u64) {
+        let bytes_per_s = node.config.coverage.repair_bytes_per_s.get();
         self.next_start_at += Duration::from_secs_f64(byte_count as f64 / bytes_per_s as f64);
     }
 
     pub(crate) fn handle_stored(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
         epoch: u64,
         result: Result<usize, LocalError>,
     ) {
@@ -182,7 +186,7 @@ impl Repairer {
         match result {
             Ok(0) => tracing::warn!(epoch, "no repair droplet fits under the storage cap"),
             Ok(droplet_count) => return tracing::debug!(epoch, droplet_count, "minted repair droplets"),
-            Err(error) => _ = context.record_local_error(error),
+            Err(error) => _ = fetcher.record_local_error(node, error),
         }
         self.queue.clear();
     }

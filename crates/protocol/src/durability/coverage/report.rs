@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::estimate::{LiveHolder, Tallies, find_lowest};
 use super::policy::{count_rarest_symbol_holders, get_alarm_slice_count, get_known_margin};
-use crate::state::context::Context;
+use crate::state::node::NodeState;
 
 /// A report on more epochs than this has one row for several of them.
 pub const MAX_COVERAGE_ROW_COUNT: u64 = 256;
@@ -112,13 +112,13 @@ pub struct CoverageSnapshot {
 
 impl CoverageSnapshot {
     pub(super) fn new(
-        context: &Context,
+        node: &NodeState,
         status: CoverageStatus,
         result: Option<Arc<AuditResult>>,
         epochs: Range<u64>,
     ) -> Self {
-        let coding = &context.config.coding;
-        let end_epoch = epochs.end.min(context.local.get_epoch_count());
+        let coding = &node.config.coding;
+        let end_epoch = epochs.end.min(node.local.get_epoch_count());
         let epochs_per_row = end_epoch.saturating_sub(epochs.start).div_ceil(MAX_COVERAGE_ROW_COUNT).max(1);
         let create_row = |first_epoch: u64| {
             let epochs = first_epoch..end_epoch.min(first_epoch + epochs_per_row);
@@ -130,12 +130,12 @@ impl CoverageSnapshot {
                 last_epoch: epochs.end - 1,
                 epoch,
                 is_sampled: result.as_ref().is_some_and(|result| result.summary.epoch == epoch),
-                is_raw: context.local.has_all_bodies(epoch),
+                is_raw: node.local.has_all_bodies(epoch),
                 live_slice_count: lowest.map(|(_, tally)| tally.verified_count),
                 rarest_symbol_holder_count: None,
                 margin: lowest.and_then(|(_, tally)| get_known_margin(coding, &tally)),
             };
-            (row, lowest.and(context.local.get_epoch(epoch)).map(|summary| context.create_graph(summary)))
+            (row, lowest.and(node.local.get_epoch(epoch)).map(|summary| node.create_graph(summary)))
         };
         let (rows, graphs) =
             (epochs.start..end_epoch).step_by(epochs_per_row as usize).map(create_row).unzip();

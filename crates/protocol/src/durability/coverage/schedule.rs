@@ -15,7 +15,9 @@ use rand::RngExt;
 use rangemap::RangeSet;
 
 use super::audit::Audit;
-use crate::state::context::Context;
+use crate::peers::Peering;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
 
 /// The delay of the first periodic audit in audit intervals. Nodes that start together audit at different times.
 const FIRST_DELAY_FACTORS: Range<f64> = 0.05..0.5;
@@ -75,8 +77,8 @@ pub(super) struct AuditSchedule {
 }
 
 impl AuditSchedule {
-    pub(super) fn new(context: &mut Context) -> Self {
-        let periodic_at = draw_periodic_time(context, FIRST_DELAY_FACTORS);
+    pub(super) fn new(node: &NodeState, fetcher: &mut Fetcher) -> Self {
+        let periodic_at = draw_periodic_time(node, fetcher, FIRST_DELAY_FACTORS);
         Self {
             census_at: None,
             has_enough_claims: false,
@@ -93,17 +95,22 @@ impl AuditSchedule {
     }
 
     /// Returns the audit that is due. The node must have all its slices and fetch no history.
-    pub(super) fn poll_due(&mut self, context: &mut Context) -> Option<AuditKind> {
-        let now = context.get_time();
-        if !needs_early_audit(context) {
+    pub(super) fn poll_due(
+        &mut self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &mut Fetcher,
+    ) -> Option<AuditKind> {
+        let now = node.get_time();
+        if !needs_early_audit(node) {
             (self.early_at, self.census_at, self.attempt_count) = (None, None, 0);
         } else {
             if self.early_at.is_none_or(|early_at| {
-                now >= early_at && !self.has_enough_claims && !can_confirm_epochs(context)
+                now >= early_at && !self.has_enough_claims && !can_confirm_epochs(node, peering)
             }) {
-                self.early_at = Some(draw_early_time(context, self.attempt_count));
+                self.early_at = Some(draw_early_time(node, fetcher, self.attempt_count));
             }
-            if self.census_at.is_none_or(|census_at| now >= census_at && can_confirm_epochs(context)) {
+            if self.census_at.is_none_or(|census_at| now >= census_at && can_confirm_epochs(node, peering)) {
                 self.census_at = Some(now + MIN_EARLY_DELAY);
             }
         }
@@ -111,12 +118,13 @@ impl AuditSchedule {
             None => {
                 (self.recovery_at, self.is_recovery_pending, self.recovery_attempt_count) = (None, false, 0)
             }
-            Some(slice_count) if !self.is_recovery_pending && count_known_slices(context) < slice_count => {}
+            Some(slice_count)
+                if !self.is_recovery_pending && count_known_slices(node, peering) < slice_count => {}
             Some(_) => {
                 self.is_recovery_pending = true;
                 _ = self
                     .recovery_at
-                    .get_or_insert_with(|| draw_early_time(context, self.recovery_attempt_count))
+                    .get_or_insert_with(|| draw_early_time(node, fetcher, self.recovery_attempt_count))
             }
         }
         if self.is_periodic_due(now)
@@ -131,13 +139,13 @@ impl AuditSchedule {
         now >= self.periodic_at
     }
 
-    pub(super) fn postpone_periodic_audit(&mut self, context: &mut Context) {
-        self.periodic_at = draw_periodic_time(context, DELAY_FACTORS);
+    pub(super) fn postpone_periodic_audit(&mut self, node: &NodeState, fetcher: &mut Fetcher) {
+        self.periodic_at = draw_periodic_time(node, fetcher, DELAY_FACTORS);
     }
 
     /// Moves the periodic audit forward, since the last one was inconclusive.
-    pub(super) fn expedite_periodic_audit(&mut self, context: &mut Context) {
-        self.periodic_at = self.periodic_at.min(draw_periodic_time(context, SHORTFALL_DELAY_FACTORS));
+    pub(super) fn expedite_periodic_audit(&mut self, node: &NodeState, fetcher: &mut Fetcher) {
+        self.periodic_at = self.periodic_at.min(draw_periodic_time(node, fetcher, SHORTFALL_DELAY_FACTORS));
     }
 
     pub(super) fn is_shortfall_persistent(&self, now: Duration) -> bool {
@@ -147,16 +155,22 @@ impl AuditSchedule {
     }
 
     /// Takes the result of a sampling audit. Loaded holders refuse a background one, so it shows no shortfall.
-    pub(super) fn record_shortfall(&mut self, context: &mut Context, has_shortfall: bool, audit: &Audit) {
+    pub(super) fn record_shortfall(
+        &mut self,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        has_shortfall: bool,
+        audit: &Audit,
+    ) {
         if !has_shortfall {
             return self.shortfall = None;
         }
         // A slow local link ends an audit before it has asked every holder. Liars can prolong one too, so it refutes
         // no earlier shortfall.
-        if audit.has_timed_out(context) {
+        if audit.has_timed_out(node) {
             if self.audit_timeout < MAX_AUDIT_TIMEOUT {
                 self.audit_timeout = (2 * self.audit_timeout).min(MAX_AUDIT_TIMEOUT);
-                self.expedite_periodic_audit(context);
+                self.expedite_periodic_audit(node, fetcher);
             }
             return;
         }
@@ -165,14 +179,14 @@ impl AuditSchedule {
             *audit_count = audit_count.saturating_add(1);
         }
         if self.shortfall.is_none_or(|(_, audit_count)| audit_count < PERSISTENT_SHORTFALL_COUNT) {
-            self.expedite_periodic_audit(context);
+            self.expedite_periodic_audit(node, fetcher);
         }
     }
 
     /// Ends the backoff, since `audit` has confirmed a further epoch.
-    pub(super) fn record_confirmation(&mut self, context: &mut Context, audit: &Audit) {
-        let pause = CONFIRMATION_PAUSE_FACTOR * (context.get_time() - audit.started_at);
-        (self.early_at, self.attempt_count) = (Some(draw_early_time(context, 0) + pause), 0);
+    pub(super) fn record_confirmation(&mut self, node: &NodeState, fetcher: &mut Fetcher, audit: &Audit) {
+        let pause = CONFIRMATION_PAUSE_FACTOR * (node.get_time() - audit.started_at);
+        (self.early_at, self.attempt_count) = (Some(draw_early_time(node, fetcher, 0) + pause), 0);
     }
 
     pub(super) fn record_end(&mut self, kind: AuditKind, is_finished: bool) {
@@ -189,46 +203,43 @@ impl AuditSchedule {
 }
 
 /// Whole raw epochs are left to the challenge.
-pub(super) fn iter_unconfirmed_epochs(context: &Context) -> impl Iterator<Item = Range<u64>> {
-    let (local, inventory) = (&context.local, context.local.get_inventory());
+pub(super) fn iter_unconfirmed_epochs(node: &NodeState) -> impl Iterator<Item = Range<u64>> {
+    let (local, inventory) = (&node.local, node.local.get_inventory());
     let unsaved: RangeSet<u64> =
         inventory.slice_epochs.iter().flat_map(|epochs| inventory.saved_epochs.gaps(epochs)).collect();
     unsaved.into_iter().flat_map(|epochs| local.get_complete_raw_epochs().gaps(&epochs).collect::<Vec<_>>())
 }
 
-fn needs_early_audit(context: &Context) -> bool {
-    let unconfirmed_epochs = Vec::from_iter(iter_unconfirmed_epochs(context));
+fn needs_early_audit(node: &NodeState) -> bool {
+    let unconfirmed_epochs = Vec::from_iter(iter_unconfirmed_epochs(node));
     let epoch_count: u64 = unconfirmed_epochs.iter().map(|epochs| epochs.end - epochs.start).sum();
     (1..=MAX_EARLY_EPOCH_COUNT).contains(&epoch_count)
-        || unconfirmed_epochs
-            .iter()
-            .any(|epochs| context.proofs.estimated_epochs.gaps(epochs).next().is_some())
+        || unconfirmed_epochs.iter().any(|epochs| node.proofs.estimated_epochs.gaps(epochs).next().is_some())
 }
 
 /// Whether known peers claim enough distinct slices. In a smaller network an early audit would confirm nothing.
-fn can_confirm_epochs(context: &Context) -> bool {
-    let slices: BTreeSet<_> =
-        context.peering.iter_known_holders(context.now).map(|known| known.slice).collect();
-    slices.len() >= context.config.coding.min_saved_slices as usize
+fn can_confirm_epochs(node: &NodeState, peering: &Peering) -> bool {
+    let slices: BTreeSet<_> = peering.iter_known_holders(node.now).map(|known| known.slice).collect();
+    slices.len() >= node.config.coding.min_saved_slices as usize
 }
 
 /// The distinct slices of the known peers that have not failed two dials in a row. A single dial also fails under load,
 /// and only an audit may repeat it.
-fn count_known_slices(context: &Context) -> u32 {
-    let holders = context.peering.iter_known_holders(context.now).filter(|known| known.failure_count < 2);
+fn count_known_slices(node: &NodeState, peering: &Peering) -> u32 {
+    let holders = peering.iter_known_holders(node.now).filter(|known| known.failure_count < 2);
     BTreeSet::from_iter(holders.map(|known| known.slice)).len() as u32
 }
 
-fn draw_periodic_time(context: &mut Context, factors: Range<f64>) -> Duration {
-    context.get_time() + context.config.coverage.audit_interval.mul_f64(context.rng.random_range(factors))
+fn draw_periodic_time(node: &NodeState, fetcher: &mut Fetcher, factors: Range<f64>) -> Duration {
+    node.get_time() + node.config.coverage.audit_interval.mul_f64(fetcher.rng.random_range(factors))
 }
 
-fn draw_early_time(context: &mut Context, attempt_count: u8) -> Duration {
-    let spread_s = context.config.coding.epoch_bytes as f64 / EARLY_SPREAD_BYTES_PER_S
+fn draw_early_time(node: &NodeState, fetcher: &mut Fetcher, attempt_count: u8) -> Duration {
+    let spread_s = node.config.coding.epoch_bytes as f64 / EARLY_SPREAD_BYTES_PER_S
         * EARLY_BACKOFF_FACTOR.powi(attempt_count.into());
     // The upper half of a spread that has grown, so that the backoff holds for every draw.
     let min_factor = if attempt_count == 0 { 0.0 } else { 0.5 };
-    let max_spread_s = 2.0 * context.config.coverage.audit_interval.as_secs_f64();
-    let delay_s = spread_s.min(max_spread_s) * context.rng.random_range(min_factor..1.0);
-    context.get_time() + MIN_EARLY_DELAY + Duration::from_secs_f64(delay_s)
+    let max_spread_s = 2.0 * node.config.coverage.audit_interval.as_secs_f64();
+    let delay_s = spread_s.min(max_spread_s) * fetcher.rng.random_range(min_factor..1.0);
+    node.get_time() + MIN_EARLY_DELAY + Duration::from_secs_f64(delay_s)
 }

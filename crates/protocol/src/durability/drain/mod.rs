@@ -16,9 +16,12 @@ use serde::{Deserialize, Serialize};
 
 use self::readback::{Custody, Readback, count_missing};
 use crate::fetch::{Peer, PendingRequest};
-use crate::state::context::Context;
+use crate::peers::Peering;
+use crate::state::fetcher::Fetcher;
 use crate::state::holders::is_dialable;
+use crate::state::node::NodeState;
 use crate::wire::drain_job::DrainOutcome;
+use crate::wire::event::Actions;
 use crate::wire::ids::ConnectionId;
 use crate::witnesses::Votes;
 
@@ -48,23 +51,21 @@ pub(crate) struct Drain {
 }
 
 impl Drain {
-    pub(crate) fn new(context: &mut Context, successors: Vec<Vec<SocketAddr>>) -> Self {
-        context.peering.set_successors(successors.iter().flatten().copied());
+    pub(crate) fn new(node: &mut NodeState, peering: &mut Peering, successors: Vec<Vec<SocketAddr>>) -> Self {
+        peering.set_successors(successors.iter().flatten().copied());
         // An earlier proof may count holders that have begun to leave since.
-        Vec::from_iter(context.proofs.iter_epochs())
-            .into_iter()
-            .for_each(|epoch| context.proofs.remove(epoch));
-        let custody = Custody { end_height: context.local.get_next_height(), ..Custody::default() };
+        Vec::from_iter(node.proofs.iter_epochs()).into_iter().for_each(|epoch| node.proofs.remove(epoch));
+        let custody = Custody { end_height: node.local.get_next_height(), ..Custody::default() };
         let mut drain = Self { successors, custody, ..Self::default() };
-        drain.update_custody(context);
+        drain.update_custody(node);
         drain
     }
 
-    fn update_custody(&mut self, context: &Context) {
-        let (local, end_height) = (&context.local, self.custody.end_height);
+    fn update_custody(&mut self, node: &NodeState) {
+        let (local, end_height) = (&node.local, self.custody.end_height);
         let mut body_heights = local.get_inventory().raw_heights.clone();
         body_heights.remove(end_height..u64::MAX);
-        for epoch in context.proofs.iter_epochs().filter(|&epoch| context.get_proof(epoch).is_some()) {
+        for epoch in node.proofs.iter_epochs().filter(|&epoch| node.get_proof(epoch).is_some()) {
             local.get_epoch(epoch).into_iter().for_each(|epoch| body_heights.remove(epoch.get_heights()));
         }
         let intervals = (0..=get_interval(end_height))
@@ -73,14 +74,20 @@ impl Drain {
         self.custody = Custody { end_height, body_heights, certificate_intervals };
     }
 
-    pub(crate) fn poll(&mut self, context: &mut Context) {
-        let now = context.get_time();
+    pub(crate) fn poll(
+        &mut self,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+    ) {
+        let now = node.get_time();
         if now >= self.review_at {
             self.review_at = now + REVIEW_INTERVAL;
-            self.update_custody(context);
-            self.dial_successors(context);
+            self.update_custody(node);
+            self.dial_successors(node, peering, fetcher, actions);
         }
-        self.readbacks.retain(|&connection, _| context.peers.get(connection).is_some());
+        self.readbacks.retain(|&connection, _| fetcher.peers.get(connection).is_some());
         let is_due = |connection, peer: &Peer| {
             self.claims_custody(peer)
                 && (peer.is_responsive(now) || self.is_challenging && !peer.has_expired_request)
@@ -88,70 +95,84 @@ impl Drain {
         };
         let may_pass =
             |connection, peer: &Peer| is_due(connection, peer) || self.has_passed(connection, peer);
-        let is_challenging = !self.is_drained(context) && self.has_quorum(context, may_pass);
-        let mut sources = self.list_candidates(context);
+        let is_challenging =
+            !self.is_drained(node, peering, fetcher) && self.has_quorum(node, peering, fetcher, may_pass);
+        let mut sources = self.list_candidates(peering, fetcher);
         sources.retain(|&(connection, peer)| is_challenging && is_due(connection, peer));
         for source in Vec::from_iter(sources.into_iter().map(|(connection, _)| connection)) {
             let readback = self.readbacks.entry(source).or_default();
-            readback.send_requests(context, &self.custody, source, self.successors.is_empty());
+            readback.send_requests(node, fetcher, actions, &self.custody, source, self.successors.is_empty());
         }
         if std::mem::replace(&mut self.is_challenging, is_challenging) && !is_challenging {
             self.readbacks.values_mut().for_each(Readback::void_open_requests);
         }
     }
 
-    fn dial_successors(&self, context: &mut Context) {
+    fn dial_successors(
+        &self,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &Fetcher,
+        actions: &mut Actions,
+    ) {
         for addresses in &self.successors {
-            if find_named_peer(context, addresses).is_none() {
-                addresses.iter().for_each(|&address| {
-                    context.peering.dial_successor(context.now, address, &mut context.actions)
-                });
+            if find_named_peer(peering, fetcher, addresses).is_none() {
+                addresses.iter().for_each(|&address| peering.dial_successor(node.now, address, actions));
             }
         }
-        let inbound = context
+        let inbound = fetcher
             .peers
             .iter()
-            .filter(|(_, peer)| self.successors.is_empty() && !is_dialable(context, peer));
+            .filter(|(_, peer)| self.successors.is_empty() && !is_dialable(peering, peer));
         for key in Vec::from_iter(inbound.map(|(_, peer)| peer.info.key)) {
-            context.peering.request_dial(context.now, key);
+            peering.request_dial(node.now, key);
         }
     }
 
-    fn list_candidates<'a>(&self, context: &'a Context) -> Vec<(ConnectionId, &'a Peer)> {
+    fn list_candidates<'a>(
+        &self,
+        peering: &'a Peering,
+        fetcher: &'a Fetcher,
+    ) -> Vec<(ConnectionId, &'a Peer)> {
         if self.successors.is_empty() {
-            return context
+            return fetcher
                 .peers
                 .iter()
-                .filter(|(_, peer)| !peer.is_temporary && is_dialable(context, peer))
+                .filter(|(_, peer)| !peer.is_temporary && is_dialable(peering, peer))
                 .collect();
         }
-        self.successors.iter().filter_map(|addresses| find_named_peer(context, addresses)).collect()
+        self.successors.iter().filter_map(|addresses| find_named_peer(peering, fetcher, addresses)).collect()
     }
 
     /// Whether `agrees` accepts every named successor or, without any, so many peers that one of them is honest.
-    fn has_quorum(&self, context: &Context, agrees: impl Fn(ConnectionId, &Peer) -> bool) -> bool {
-        let candidates = self.list_candidates(context).into_iter();
+    fn has_quorum(
+        &self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
+        agrees: impl Fn(ConnectionId, &Peer) -> bool,
+    ) -> bool {
+        let candidates = self.list_candidates(peering, fetcher).into_iter();
         let answers =
             Vec::from_iter(candidates.map(|(connection, peer)| (&peer.info, agrees(connection, peer))));
         if !self.successors.is_empty() {
             return answers.iter().filter(|(_, agrees)| *agrees).count() == self.successors.len();
         }
-        let subnet_cap = context.config.max_holders_per_subnet;
+        let subnet_cap = node.config.max_holders_per_subnet;
         let drawn = answers
             .iter()
             .filter(|(info, _)| info.is_outbound)
             .map(|(info, agrees)| (info.address.ip(), *agrees));
         let is_majority_of_network = || {
             // The peers that remain during an outage may all lie, so a failed dial removes no voter.
-            let absent =
-                context.peering.iter_unconnected_records().map(|record| (record.address.ip(), false));
+            let absent = peering.iter_unconnected_records().map(|record| (record.address.ip(), false));
             let known = Vec::from_iter(
                 answers.iter().map(|(info, agrees)| (info.address.ip(), *agrees)).chain(absent),
             );
             Votes::count_answers(subnet_cap, known.into_iter()).is_majority()
         };
         Votes::count_answers(subnet_cap, drawn).is_conclusive()
-            || !context.peering.is_discovering() && is_majority_of_network()
+            || !peering.is_discovering() && is_majority_of_network()
     }
 
     /// A leaving peer is temporary, so two nodes never drain to each other.
@@ -166,32 +187,39 @@ impl Drain {
             && self.readbacks.get(&connection).is_some_and(|readback| readback.has_passed(&self.custody))
     }
 
-    pub(crate) fn is_drained(&self, context: &Context) -> bool {
+    pub(crate) fn is_drained(&self, node: &NodeState, peering: &Peering, fetcher: &Fetcher) -> bool {
         self.custody.end_height == 0
-            || self.has_quorum(context, |connection, peer| self.has_passed(connection, peer))
+            || self.has_quorum(node, peering, fetcher, |connection, peer| self.has_passed(connection, peer))
     }
 
     /// `payload` is `None` for a refusal.
     pub(crate) fn handle_response(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        actions: &mut Actions,
         pending: &PendingRequest,
         payload: Option<Buffer>,
     ) {
         if let Some(readback) = self.readbacks.get_mut(&pending.connection) {
-            readback.handle_response(context, pending, payload);
+            readback.handle_response(node, actions, pending, payload);
         }
     }
 
-    pub(crate) fn handle_outcome(&mut self, context: &mut Context, outcome: DrainOutcome) {
+    pub(crate) fn handle_outcome(
+        &mut self,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        outcome: DrainOutcome,
+    ) {
         if let Some(readback) = self.readbacks.get_mut(&outcome.source) {
-            readback.handle_outcome(context, outcome);
+            readback.handle_outcome(node, peering, fetcher, outcome);
         }
     }
 
-    pub(crate) fn list_missing(&self, context: &Context) -> Vec<String> {
+    pub(crate) fn list_missing(&self, peering: &Peering, fetcher: &Fetcher) -> Vec<String> {
         if self.successors.is_empty() {
-            let candidates = self.list_candidates(context);
+            let candidates = self.list_candidates(peering, fetcher);
             return vec![format!(
                 "{} bodies and {} intervals of certificates need a quorum of peers, or a --successor: of {} dialable peers, {} announce \
                  them and {} have passed the challenge",
@@ -203,13 +231,18 @@ impl Drain {
             )];
         }
         let describe = |addresses: &Vec<SocketAddr>| {
-            Some(format!("{} {}", addresses.first()?, self.describe_successor(context, addresses)?))
+            Some(format!("{} {}", addresses.first()?, self.describe_successor(peering, fetcher, addresses)?))
         };
         self.successors.iter().filter_map(describe).collect()
     }
 
-    fn describe_successor(&self, context: &Context, addresses: &[SocketAddr]) -> Option<String> {
-        let Some((connection, peer)) = find_named_peer(context, addresses) else {
+    fn describe_successor(
+        &self,
+        peering: &Peering,
+        fetcher: &Fetcher,
+        addresses: &[SocketAddr],
+    ) -> Option<String> {
+        let Some((connection, peer)) = find_named_peer(peering, fetcher, addresses) else {
             return Some(
                 "is not connected; it must be the peer address of another node of this network".to_owned(),
             );
@@ -235,7 +268,11 @@ impl Drain {
     }
 }
 
-fn find_named_peer<'a>(context: &'a Context, addresses: &[SocketAddr]) -> Option<(ConnectionId, &'a Peer)> {
-    let connection = addresses.iter().find_map(|&address| context.peering.find_successor(address))?;
-    Some((connection, context.peers.get(connection)?))
+fn find_named_peer<'a>(
+    peering: &'a Peering,
+    fetcher: &'a Fetcher,
+    addresses: &[SocketAddr],
+) -> Option<(ConnectionId, &'a Peer)> {
+    let connection = addresses.iter().find_map(|&address| peering.find_successor(address))?;
+    Some((connection, fetcher.peers.get(connection)?))
 }

@@ -9,9 +9,12 @@ use rand::RngExt;
 use rangemap::RangeSet;
 
 use crate::fetch::{Need, PendingRequest, Priority, Requester};
-use crate::state::context::Context;
+use crate::peers::Peering;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
 use crate::wire::certificate_job::estimate_response_bytes;
 use crate::wire::drain_job::{DrainJob, DrainOutcome, DrainResult};
+use crate::wire::event::Actions;
 use crate::wire::ids::{ConnectionId, RequestId};
 use crate::wire::job::Job;
 use crate::wire::message::Request;
@@ -33,8 +36,8 @@ pub(super) struct Custody {
 }
 
 impl Custody {
-    fn list_certificates(&self, context: &Context, interval: u64) -> HeightMask {
-        let raw_heights = context.local.certificates.get_summary(interval).raw_heights;
+    fn list_certificates(&self, node: &NodeState, interval: u64) -> HeightMask {
+        let raw_heights = node.local.certificates.get_summary(interval).raw_heights;
         get_interval_heights(interval)
             .filter(|&height| height < self.end_height && raw_heights.contains(height))
             .collect()
@@ -74,66 +77,75 @@ impl Readback {
 
     pub(super) fn send_requests(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         custody: &Custody,
         source: ConnectionId,
         is_sampled: bool,
     ) {
         if self.queue.len() < MAX_OPEN_REQUEST_COUNT && !self.is_planning {
-            self.plan_requests(context, custody, source, is_sampled && !self.has_failed);
+            self.plan_requests(node, fetcher, actions, custody, source, is_sampled && !self.has_failed);
         }
         let max_count = if is_sampled { 1 } else { MAX_OPEN_REQUEST_COUNT };
         for (request, byte_count, id) in self.queue.iter_mut().take(max_count).filter(|(.., id)| id.is_none())
         {
             let need = Need::new(Requester::Drain, Priority::Bulk, request.clone(), *byte_count);
-            *id = context.get_engine().fetch_from(need, source);
+            *id = fetcher.get_engine(node, actions).fetch_from(need, source);
         }
     }
 
     fn plan_requests(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         custody: &Custody,
         source: ConnectionId,
         is_sampled: bool,
     ) {
         // A sample only tests a claim, and only an equal weight claims these certificates.
-        let has_same_certificates = (context.peers.get(source)).is_some_and(|peer| {
-            peer.announcement.certificate_weight == context.local.certificates.total_weight
-        });
+        let has_same_certificates = (fetcher.peers.get(source))
+            .is_some_and(|peer| peer.announcement.certificate_weight == node.local.certificates.total_weight);
         let (intervals, heights) = (&custody.certificate_intervals, &custody.body_heights);
         if let Some(gap) =
-            select_gap(context, intervals, &mut self.planned_intervals, is_sampled && has_same_certificates)
+            select_gap(fetcher, intervals, &mut self.planned_intervals, is_sampled && has_same_certificates)
         {
             self.planned_intervals.insert(gap.start..gap.start + 1);
             let request = Request::Certificates {
                 interval: gap.start,
-                heights: custody.list_certificates(context, gap.start),
+                heights: custody.list_certificates(node, gap.start),
             };
             self.queue.push_back((request.clone(), estimate_response_bytes(&request), None));
-        } else if let Some(gap) = select_gap(context, heights, &mut self.planned_heights, is_sampled) {
+        } else if let Some(gap) = select_gap(fetcher, heights, &mut self.planned_heights, is_sampled) {
             self.is_planning = true;
-            context.actions.run_job(Job::Drain(source, DrainJob::Plan(gap)));
+            actions.run_job(Job::Drain(source, DrainJob::Plan(gap)));
         }
     }
 
     /// `payload` is `None` for a refusal.
     pub(super) fn handle_response(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        actions: &mut Actions,
         pending: &PendingRequest,
         payload: Option<Buffer>,
     ) {
         match payload {
             _ if self.queue.iter().all(|(.., id)| *id != Some(pending.id)) => {}
-            Some(payload) => context
-                .actions
+            Some(payload) => actions
                 .run_job(Job::Drain(pending.connection, DrainJob::Check(pending.request.clone(), payload))),
-            None => self.restart_requests(context.get_time() + RETRY_DELAY),
+            None => self.restart_requests(node.get_time() + RETRY_DELAY),
         }
     }
 
-    pub(super) fn handle_outcome(&mut self, context: &mut Context, outcome: DrainOutcome) {
+    pub(super) fn handle_outcome(
+        &mut self,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        outcome: DrainOutcome,
+    ) {
         match outcome.result {
             Ok(DrainResult::Planned(heights, requests)) => {
                 self.is_planning = false;
@@ -143,12 +155,12 @@ impl Readback {
             }
             Ok(DrainResult::Checked(request, true)) => {
                 self.queue.retain(|(queued, ..)| *queued != request);
-                context.peering.note_useful(outcome.source);
+                peering.note_useful(outcome.source);
             }
-            Ok(DrainResult::Checked(_, false)) => self.restart_requests(context.get_time() + RETRY_DELAY),
+            Ok(DrainResult::Checked(_, false)) => self.restart_requests(node.get_time() + RETRY_DELAY),
             Err(error) => {
                 self.is_planning = false;
-                self.restart_requests(context.record_local_error(error));
+                self.restart_requests(fetcher.record_local_error(node, error));
             }
         }
     }
@@ -172,7 +184,7 @@ impl Readback {
 /// The first run of `required` that is not `planned`. A sample first marks a random number of items as planned, but
 /// never the last of a run.
 fn select_gap(
-    context: &mut Context,
+    fetcher: &mut Fetcher,
     required: &RangeSet<u64>,
     planned: &mut RangeSet<u64>,
     is_sampled: bool,
@@ -180,7 +192,7 @@ fn select_gap(
     let gap = required.iter().find_map(|run| planned.gaps(run).next())?;
     let max_skipped_count =
         if is_sampled { 2 * count_missing(required, &RangeSet::new()) / SAMPLE_COUNT } else { 0 };
-    let start = (gap.start + context.rng.random_range(0..=max_skipped_count)).min(gap.end - 1);
+    let start = (gap.start + fetcher.rng.random_range(0..=max_skipped_count)).min(gap.end - 1);
     planned.extend((start > gap.start).then_some(gap.start..start));
     Some(start..gap.end)
 }

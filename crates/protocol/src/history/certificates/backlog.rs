@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use super::{CATCH_UP_TIMEOUT, shares_branch};
 use crate::fetch::Peer;
-use crate::state::context::Context;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
 
 /// Further batches, and a host that supplies old certificates one by one, extend a backlog at most to this age.
 const MAX_BACKLOG_TIME: Duration = Duration::from_secs(600);
@@ -25,14 +26,14 @@ pub(super) struct Backlog {
 
 impl Backlog {
     /// Takes the `heights` of headers that a peer has supplied.
-    pub(super) fn add_headers(&mut self, context: &Context, heights: Range<u64>) {
-        let now = context.get_time();
+    pub(super) fn add_headers(&mut self, node: &NodeState, fetcher: &Fetcher, heights: Range<u64>) {
+        let now = node.get_time();
         if !self.is_open(now) {
             *self = Self { heights: heights.clone(), opened_at: now, deadline: Duration::MAX };
         }
         self.heights.end = heights.end;
         self.extend_deadline(now);
-        self.close_if_settled(context);
+        self.close_if_settled(node, fetcher);
     }
 
     pub(super) fn extend_deadline(&mut self, now: Duration) {
@@ -41,16 +42,16 @@ impl Backlog {
         }
     }
 
-    pub(super) fn close_if_settled(&mut self, context: &Context) {
-        let local = &context.local;
+    pub(super) fn close_if_settled(&mut self, node: &NodeState, fetcher: &Fetcher) {
+        let local = &node.local;
         let is_matched = |peer: &Peer| {
             let weight = peer.announcement.certificate_weight;
             local.certificates.has_had_weight(weight)
                 || weight <= local.certificates.total_weight
                     && peer.get_next_height() >= local.get_next_height()
         };
-        if self.is_open(context.get_time())
-            && context.peers.iter().any(|(_, peer)| self.is_settled(peer) && is_matched(peer))
+        if self.is_open(node.get_time())
+            && fetcher.peers.iter().any(|(_, peer)| self.is_settled(peer) && is_matched(peer))
         {
             *self = Self::default();
         }

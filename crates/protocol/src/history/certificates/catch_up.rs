@@ -12,7 +12,9 @@ use super::{CATCH_UP_TIMEOUT, MAX_FOLLOWING_LAG, is_witness, list_voters};
 use crate::address::Subnet;
 use crate::fetch::Peer;
 use crate::peers::PeerInfo;
-use crate::state::context::Context;
+use crate::peers::Peering;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
 use crate::witnesses::Votes;
 
 /// Over 60% of the connections of a rebuild.
@@ -36,14 +38,21 @@ pub(super) struct CatchUp {
 }
 
 impl CatchUp {
-    pub(super) fn update(&mut self, context: &Context, sync: &CertificateSync, is_adopting: bool) {
+    pub(super) fn update(
+        &mut self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
+        sync: &CertificateSync,
+        is_adopting: bool,
+    ) {
         self.is_adopting = is_adopting;
-        let (now, next_height) = (context.get_time(), context.local.get_next_height());
+        let (now, next_height) = (node.get_time(), node.local.get_next_height());
         // The certificates of a batch of headers are fetched after it.
         if next_height > std::mem::replace(&mut self.next_height, next_height) + MAX_FOLLOWING_LAG {
             self.claim_deadline = None;
         }
-        let witnesses = list_witnesses(context);
+        let witnesses = list_witnesses(node, peering, fetcher);
         if witnesses.is_empty() {
             return;
         }
@@ -53,19 +62,19 @@ impl CatchUp {
         }
         let is_majority = |agrees: &dyn Fn(&Peer) -> bool| {
             let answers = witnesses.iter().map(|peer| (peer.info.address.ip(), agrees(peer)));
-            Votes::count_answers(context.config.max_holders_per_subnet, answers).is_majority()
+            Votes::count_answers(node.config.max_holders_per_subnet, answers).is_majority()
         };
-        let max_weight = context.local.certificates.total_weight
+        let max_weight = node.local.certificates.total_weight
             + MAX_FOLLOWING_LAG * u64::from(IntervalSummary::HEIGHT_WEIGHT);
         let supply_deadline =
             sync.find_last_supply_time().map_or(Duration::ZERO, |time| time + CATCH_UP_TIMEOUT);
-        self.is_behind = is_majority(&|peer| claims_more(context, peer))
+        self.is_behind = is_majority(&|peer| claims_more(node, peer))
             && (self.is_behind
                 || now < self.start_deadline
                 || (now < supply_deadline || is_adopting)
                     && is_majority(&|peer| peer.announcement.certificate_weight > max_weight))
-            || self.is_behind && self.is_behind_departed_witnesses(context, &witnesses);
-        self.remember_witnesses(context, &witnesses);
+            || self.is_behind && self.is_behind_departed_witnesses(node, peering, fetcher, &witnesses);
+        self.remember_witnesses(fetcher, &witnesses);
         self.claim_deadline = Some(match self.claim_deadline.filter(|_| !self.is_behind) {
             None => now + CATCH_UP_TIMEOUT,
             Some(deadline) if now < deadline && is_adopting => now + CATCH_UP_TIMEOUT,
@@ -75,21 +84,27 @@ impl CatchUp {
     }
 
     /// Whether most witnesses claim more if those that left vote too. Deniers do as well, or liars would accumulate.
-    fn is_behind_departed_witnesses(&self, context: &Context, witnesses: &[&Peer]) -> bool {
-        let keys = BTreeSet::from_iter(context.peers.iter().map(|(_, peer)| peer.info.key));
+    fn is_behind_departed_witnesses(
+        &self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
+        witnesses: &[&Peer],
+    ) -> bool {
+        let keys = BTreeSet::from_iter(fetcher.peers.iter().map(|(_, peer)| peer.info.key));
         let departed_answers = (self.dialed_witnesses.values())
-            .filter(|(info, _)| !keys.contains(&info.key) && !context.peering.is_banned(info.key))
-            .map(|(info, weight)| (info.address.ip(), *weight > context.local.certificates.total_weight));
-        let answers = witnesses.iter().map(|peer| (peer.info.address.ip(), claims_more(context, peer)));
-        Votes::count_answers(context.config.max_holders_per_subnet, answers.chain(departed_answers))
+            .filter(|(info, _)| !keys.contains(&info.key) && !peering.is_banned(info.key))
+            .map(|(info, weight)| (info.address.ip(), *weight > node.local.certificates.total_weight));
+        let answers = witnesses.iter().map(|peer| (peer.info.address.ip(), claims_more(node, peer)));
+        Votes::count_answers(node.config.max_holders_per_subnet, answers.chain(departed_answers))
             .is_majority()
     }
 
-    fn remember_witnesses(&mut self, context: &Context, witnesses: &[&Peer]) {
+    fn remember_witnesses(&mut self, fetcher: &Fetcher, witnesses: &[&Peer]) {
         if !self.is_behind {
             return self.dialed_witnesses.clear();
         }
-        for (_, peer) in context.peers.iter().filter(|(_, peer)| peer.info.is_outbound) {
+        for (_, peer) in fetcher.peers.iter().filter(|(_, peer)| peer.info.is_outbound) {
             self.dialed_witnesses.remove(&peer.info.subnet);
         }
         for peer in witnesses.iter().filter(|peer| peer.info.is_outbound) {
@@ -106,31 +121,31 @@ impl CatchUp {
     }
 
     /// Whether the node has the certificates of its peers, as far as it can tell.
-    pub(super) fn is_complete(&self, context: &Context) -> bool {
+    pub(super) fn is_complete(&self, node: &NodeState, peering: &Peering, fetcher: &Fetcher) -> bool {
         !self.is_behind
-            && !self.awaits_seeds(context)
-            && (self.claim_deadline.is_some_and(|deadline| context.get_time() >= deadline)
-                || !self.is_adopting && !context.peers.iter().any(|(_, peer)| claims_more(context, peer)))
+            && !self.awaits_seeds(node, peering)
+            && (self.claim_deadline.is_some_and(|deadline| node.get_time() >= deadline)
+                || !self.is_adopting && !fetcher.peers.iter().any(|(_, peer)| claims_more(node, peer)))
     }
 
     /// Whether the node has peers, of which none has announced its certificates yet.
-    pub(super) fn awaits_announcement(&self, context: &Context) -> bool {
-        self.seed_deadline.is_none() && context.peers.iter().next().is_some()
+    pub(super) fn awaits_announcement(&self, fetcher: &Fetcher) -> bool {
+        self.seed_deadline.is_none() && fetcher.peers.iter().next().is_some()
     }
 
     /// No claim is stored, so after a start the node does not know what it lacks until its seeds have answered.
-    fn awaits_seeds(&self, context: &Context) -> bool {
-        context.config.has_seeds
-            && self.seed_deadline.is_none_or(|deadline| context.get_time() < deadline)
-            && (context.peering.is_resolving_seeds() || has_unreached_seed(context))
+    fn awaits_seeds(&self, node: &NodeState, peering: &Peering) -> bool {
+        node.config.has_seeds
+            && self.seed_deadline.is_none_or(|deadline| node.get_time() < deadline)
+            && (peering.is_resolving_seeds() || has_unreached_seed(peering))
     }
 }
 
-fn has_unreached_seed(context: &Context) -> bool {
-    context.peering.count_unresolved_seeds() > 0 || !context.peering.list_unreached_seeds().is_empty()
+fn has_unreached_seed(peering: &Peering) -> bool {
+    peering.count_unresolved_seeds() > 0 || !peering.list_unreached_seeds().is_empty()
 }
 
 /// The voters that claim more certificates or have caught up.
-fn list_witnesses(context: &Context) -> Vec<&Peer> {
-    list_voters(context, |peer| claims_more(context, peer) || is_witness(context, peer, 0))
+fn list_witnesses<'a>(node: &NodeState, peering: &Peering, fetcher: &'a Fetcher) -> Vec<&'a Peer> {
+    list_voters(peering, fetcher, |peer| claims_more(node, peer) || is_witness(node, peer, 0))
 }

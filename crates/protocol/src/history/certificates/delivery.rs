@@ -12,8 +12,11 @@ use rangemap::RangeSet;
 use super::{Certificates, run_job};
 use crate::fetch::Requester;
 use crate::history::availability::has_unknown_peer;
-use crate::state::context::Context;
+use crate::peers::Peering;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
 use crate::wire::certificate_job::CertificateJob;
+use crate::wire::event::Actions;
 
 /// The intervals from a stream's next block on that are recovered for it and not pruned.
 const READ_AHEAD_INTERVAL_COUNT: u64 = 8;
@@ -71,11 +74,11 @@ impl Deliveries {
     }
 
     /// An interval for which further peers are dialed. Without a schedule that ends, since the certificate may not exist.
-    pub(super) fn find_searched_interval(&self, context: &Context) -> Option<u64> {
+    pub(super) fn find_searched_interval(&self, node: &NodeState) -> Option<u64> {
         let timeout =
-            if context.config.certificate_schedule.is_some() { Duration::MAX } else { DELIVERY_TIMEOUT };
+            if node.config.certificate_schedule.is_some() { Duration::MAX } else { DELIVERY_TIMEOUT };
         let is_slow =
-            |&started_at: &Duration| (SEARCH_DELAY..timeout).contains(&(context.get_time() - started_at));
+            |&started_at: &Duration| (SEARCH_DELAY..timeout).contains(&(node.get_time() - started_at));
         self.waits.iter().find(|entry| is_slow(entry.1)).map(|entry| get_interval(*entry.0))
     }
 }
@@ -84,10 +87,11 @@ impl Certificates {
     /// Takes the blocks that each stream still needs. Returns the last awaited height of each interval that has one.
     pub(super) fn update_deliveries(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        actions: &mut Actions,
         stream_heights: impl Iterator<Item = Range<u64>>,
     ) -> Vec<u64> {
-        let (interval_count, mut next_heights) = (self.count_read_ahead_intervals(context), BTreeSet::new());
+        let (interval_count, mut next_heights) = (self.count_read_ahead_intervals(node), BTreeSet::new());
         (self.deliveries.needed_heights, self.shards.read_intervals) = Default::default();
         for heights in stream_heights.filter(|heights| !heights.is_empty()) {
             let intervals = get_read_intervals(heights.clone(), interval_count);
@@ -99,107 +103,108 @@ impl Certificates {
         let Deliveries { waits, handovers, .. } = &mut self.deliveries;
         waits.retain(|height, _| next_heights.contains(height));
         handovers.retain(|interval, _| self.shards.read_intervals.contains(interval));
-        let known_heights = 0..context.local.get_next_height();
+        let known_heights = 0..node.local.get_next_height();
         let last_heights =
             Vec::from_iter(self.shards.read_intervals.iter().cloned().flatten().filter_map(|interval| {
-                (self.iter_missing_heights(context, interval, &known_heights))
+                (self.iter_missing_heights(node, interval, &known_heights))
                     .rfind(|height| self.deliveries.needed_heights.contains(height))
             }));
-        last_heights.iter().for_each(|&height| self.request_handovers(context, height));
+        last_heights.iter().for_each(|&height| self.request_handovers(actions, height));
         last_heights
     }
 
-    fn count_read_ahead_intervals(&self, context: &Context) -> u64 {
-        let max_bytes = context.config.read_budget_bytes.max(MIN_READ_AHEAD_BYTES);
+    fn count_read_ahead_intervals(&self, node: &NodeState) -> u64 {
+        let max_bytes = node.config.read_budget_bytes.max(MIN_READ_AHEAD_BYTES);
         (max_bytes.checked_div(self.shards.max_interval_bytes).filter(|_| !self.is_scanning))
             .map_or(READ_AHEAD_INTERVAL_COUNT, |count| count.clamp(1, READ_AHEAD_INTERVAL_COUNT))
     }
 
     /// The certificate of a handover is part of the header chain, so no summary lists it.
-    fn request_handovers(&mut self, context: &mut Context, last_height: u64) {
+    fn request_handovers(&mut self, actions: &mut Actions, last_height: u64) {
         let interval = get_interval(last_height);
         let entry = self.deliveries.handovers.entry(interval);
         let (_, end_height) = entry.or_insert((HeightMask::default(), get_interval_heights(interval).start));
         if *end_height <= last_height {
             let heights = std::mem::replace(end_height, last_height + 1)..last_height + 1;
-            run_job(context, CertificateJob::FindHandovers(heights));
+            run_job(actions, CertificateJob::FindHandovers(heights));
         }
     }
 
     /// The heights of `interval` whose certificate is stored raw or recovered, apart from those of the header chain.
-    pub(super) fn get_deliverable_heights(&self, context: &Context, interval: u64) -> HeightMask {
-        context.local.certificates.get_summary(interval).raw_heights
-            | self.shards.get_cached_heights(interval)
+    pub(super) fn get_deliverable_heights(&self, node: &NodeState, interval: u64) -> HeightMask {
+        node.local.certificates.get_summary(interval).raw_heights | self.shards.get_cached_heights(interval)
     }
 
-    fn requires_certificate(&self, context: &Context, height: u64) -> bool {
-        match &context.config.certificate_schedule {
-            _ if context.config.allows_missing_certificates => false,
+    fn requires_certificate(&self, node: &NodeState, height: u64) -> bool {
+        match &node.config.certificate_schedule {
+            _ if node.config.allows_missing_certificates => false,
             Some(schedule) => schedule.requires_certificate(height),
-            None => !self.deliveries.first_hand_heights.contains(&height) || is_held(context, height),
+            None => !self.deliveries.first_hand_heights.contains(&height) || is_held(node, height),
         }
     }
 
     /// Those of `heights` in `interval` that require a certificate which a delivery would not find.
     fn iter_missing_heights<'a>(
         &'a self,
-        context: &'a Context,
+        node: &'a NodeState,
         interval: u64,
         heights: &Range<u64>,
     ) -> impl DoubleEndedIterator<Item = u64> + use<'a> {
         let Range { start: checkpoint, end } = get_interval_heights(interval);
         let handover_heights =
             self.deliveries.handovers.get(&interval).map(|entry| entry.0).unwrap_or_default();
-        let present_heights = self.get_deliverable_heights(context, interval) | handover_heights;
+        let present_heights = self.get_deliverable_heights(node, interval) | handover_heights;
         (heights.start.max(checkpoint + 1)..heights.end.min(end)).filter(move |&height| {
-            !present_heights.contains(height) && self.requires_certificate(context, height)
+            !present_heights.contains(height) && self.requires_certificate(node, height)
         })
     }
 
     /// Those of `heights` that a delivery must not write without a certificate.
-    pub(crate) fn list_certified_heights(&self, context: &Context, heights: Range<u64>) -> Vec<u64> {
-        heights.filter(|&height| self.requires_certificate(context, height)).collect()
+    pub(crate) fn list_certified_heights(&self, node: &NodeState, heights: Range<u64>) -> Vec<u64> {
+        heights.filter(|&height| self.requires_certificate(node, height)).collect()
     }
 
     /// Returns the prefix of `heights` that waits for no certificate, unless it is empty.
     pub(crate) fn limit_delivery(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &mut Fetcher,
         heights: Range<u64>,
     ) -> Result<Range<u64>, CertificateWait> {
-        if context.config.allows_missing_certificates {
+        if node.config.allows_missing_certificates {
             return Ok(heights);
         }
-        let intervals = get_read_intervals(heights.clone(), self.count_read_ahead_intervals(context));
+        let intervals = get_read_intervals(heights.clone(), self.count_read_ahead_intervals(node));
         let heights = heights.start..heights.end.min(get_interval_heights(intervals.end).start);
         let mut missing_heights =
-            intervals.flat_map(|interval| self.iter_missing_heights(context, interval, &heights));
+            intervals.flat_map(|interval| self.iter_missing_heights(node, interval, &heights));
         let (height, end_height) = (heights.start, missing_heights.next().unwrap_or(heights.end));
         if height < end_height {
             return Ok(height..end_height);
         }
-        let (last_height, now) = (missing_heights.max().unwrap_or(height), context.get_time());
+        let (last_height, now) = (missing_heights.max().unwrap_or(height), node.get_time());
         let started_at = *self.deliveries.waits.entry(height).or_insert_with(|| {
-            context.requests.polls.schedule_poll(Requester::Certificates);
+            fetcher.requests.polls.schedule_poll(Requester::Certificates);
             now
         });
         let has_potential_source = || {
-            is_held(context, height)
-                || self.sync.has_potential_source(context, height)
-                || has_unknown_peer(context)
+            is_held(node, height)
+                || self.sync.has_potential_source(node, fetcher, height)
+                || has_unknown_peer(peering, fetcher)
         };
         Err(CertificateWait {
             heights: height..last_height + 1,
             is_stalled: now >= started_at + DELIVERY_TIMEOUT
-                && !self.shards.is_read_pending(context, get_interval(height))
+                && !self.shards.is_read_pending(node, get_interval(height))
                 || !has_potential_source(),
-            is_undeclared: context.config.certificate_schedule.is_none() && !is_held(context, height),
+            is_undeclared: node.config.certificate_schedule.is_none() && !is_held(node, height),
         })
     }
 }
 
-fn is_held(context: &Context, height: u64) -> bool {
-    context.local.certificates.get_summary(get_interval(height)).get_held_heights().contains(height)
+fn is_held(node: &NodeState, height: u64) -> bool {
+    node.local.certificates.get_summary(get_interval(height)).get_held_heights().contains(height)
 }
 
 fn get_read_intervals(heights: Range<u64>, max_count: u64) -> Range<u64> {

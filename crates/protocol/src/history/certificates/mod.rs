@@ -22,11 +22,14 @@ use self::delivery::Deliveries;
 use self::shards::Shards;
 use self::sync::CertificateSync;
 use crate::fetch::{ForkCheck, Need, Peer, PendingRequest, Priority, Requester};
-use crate::state::context::Context;
+use crate::peers::Peering;
+use crate::state::fetcher::Fetcher;
 use crate::state::holders::is_dialable;
+use crate::state::node::NodeState;
 use crate::wire::certificate_job::{
     CertificateJob, CertificateOutcome, CertificateResponse, estimate_response_bytes,
 };
+use crate::wire::event::Actions;
 use crate::wire::ids::ConnectionId;
 use crate::wire::job::Job;
 use crate::wire::message::Request;
@@ -62,84 +65,104 @@ impl Certificates {
     }
 
     /// Whether the node must not count as a witness, since it is still receiving certificates.
-    pub(crate) fn is_catching_up(&self, context: &Context) -> bool {
-        let now = context.get_time();
-        context.local.certificates.first_missing_height.is_some()
+    pub(crate) fn is_catching_up(&self, node: &NodeState) -> bool {
+        let now = node.get_time();
+        node.local.certificates.first_missing_height.is_some()
             && (self.sync.backlog.is_open(now) || self.catch_up.is_receiving(now, &self.sync))
     }
 
     /// Takes the `heights` of headers that a peer has supplied. A few new ones carry their certificates.
-    pub(crate) fn handle_fetched_headers(&mut self, context: &Context, heights: Range<u64>) {
+    pub(crate) fn handle_fetched_headers(
+        &mut self,
+        node: &NodeState,
+        fetcher: &Fetcher,
+        heights: Range<u64>,
+    ) {
         if heights.end > heights.start + MAX_FOLLOWING_LAG {
-            self.sync.backlog.add_headers(context, heights);
+            self.sync.backlog.add_headers(node, fetcher, heights);
             self.sync.clear_index_delays();
         }
     }
 
     /// Whether the node has all scheduled certificates or, without a schedule, those of its peers as far as it can tell.
-    pub(crate) fn is_complete(&self, context: &Context) -> bool {
-        context.local.certificates.first_missing_height.is_none()
-            || !context.config.enforces_schedule()
-                && !self.sync.backlog.is_open(context.get_time())
-                && self.catch_up.is_complete(context)
+    pub(crate) fn is_complete(&self, node: &NodeState, peering: &Peering, fetcher: &Fetcher) -> bool {
+        node.local.certificates.first_missing_height.is_none()
+            || !node.config.enforces_schedule()
+                && !self.sync.backlog.is_open(node.get_time())
+                && self.catch_up.is_complete(node, peering, fetcher)
     }
 
     /// An epoch of which many holders are needed, if any.
-    pub(crate) fn find_searched_epoch(&self, context: &Context) -> Option<u64> {
+    pub(crate) fn find_searched_epoch(&self, node: &NodeState) -> Option<u64> {
         let interval =
-            self.shards.find_fetched_interval(context).or(self.deliveries.find_searched_interval(context))?;
-        let epoch = context.local.find_epoch(get_interval_heights(interval).start);
-        Some(epoch.min(context.local.get_epoch_count().saturating_sub(1)))
+            self.shards.find_fetched_interval(node).or(self.deliveries.find_searched_interval(node))?;
+        let epoch = node.local.find_epoch(get_interval_heights(interval).start);
+        Some(epoch.min(node.local.get_epoch_count().saturating_sub(1)))
     }
 
-    pub(crate) fn handle_response(context: &mut Context, pending: &PendingRequest, payload: Buffer) {
+    pub(crate) fn handle_response(
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+        pending: &PendingRequest,
+        payload: Buffer,
+    ) {
         let job =
             CertificateJob::Verify { source: pending.connection, request: pending.request.clone(), payload };
-        context.start_verification(pending, Job::Certificate(job));
+        fetcher.start_verification(actions, pending, Job::Certificate(job));
     }
 
-    pub(crate) fn handle_outcome(&mut self, context: &mut Context, outcome: CertificateOutcome) {
-        context.requests.polls.schedule_poll(Requester::Certificates);
+    pub(crate) fn handle_outcome(
+        &mut self,
+        node: &mut NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+        outcome: CertificateOutcome,
+    ) {
+        fetcher.requests.polls.schedule_poll(Requester::Certificates);
         match outcome {
             CertificateOutcome::Changed(summaries) => {
                 for (interval, summary) in summaries {
-                    let previous = context.local.certificates.get_summary(interval);
-                    if context.local.certificates.set_summary(interval, summary) {
+                    let previous = node.local.certificates.get_summary(interval);
+                    if node.local.certificates.set_summary(interval, summary) {
                         // Each claim was relative to the certificates that the node held then.
                         (self.sync, self.catch_up) = Default::default();
                     }
-                    self.sync.remove_met_claims(interval, context.local.certificates.get_weight(interval));
-                    self.shards.handle_change(context, interval, previous);
+                    self.sync.remove_met_claims(interval, node.local.certificates.get_weight(interval));
+                    self.shards.handle_change(node, fetcher, interval, previous);
                 }
             }
-            CertificateOutcome::LossChanged { has_lost } => context.local.certificates.has_lost = has_lost,
+            CertificateOutcome::LossChanged { has_lost } => node.local.certificates.has_lost = has_lost,
             CertificateOutcome::Handovers { interval, heights } => {
                 self.deliveries.handovers.entry(interval).and_modify(|entry| entry.0 = entry.0 | heights);
             }
             CertificateOutcome::MissingChanged { first_height } => {
-                context.local.certificates.first_missing_height = first_height;
+                node.local.certificates.first_missing_height = first_height;
             }
             CertificateOutcome::FirstHand(heights) => self.deliveries.first_hand_heights.extend(heights),
             CertificateOutcome::Inherited { next_height } => {
                 self.deliveries.inherited_next_height = next_height
             }
             CertificateOutcome::Unscheduled { certificate_count } => {
-                context.local.certificates.status.unscheduled_certificate_count += certificate_count;
+                node.local.certificates.status.unscheduled_certificate_count += certificate_count;
             }
             CertificateOutcome::Verified { source, request, result } => {
                 // A response that is only well-formed earns no trust.
-                let byte_count = context.requests.end_verification(
-                    &mut context.peers,
+                let byte_count = fetcher.requests.end_verification(
+                    &mut fetcher.peers,
                     (Requester::Certificates, source),
                     &request,
                 );
-                match result.map_err(|error| context.handle_job_error(source, error)) {
-                    Ok(response) => self.handle_verified(context, source, request, response, byte_count),
-                    Err(retry_at) => context.requests.polls.pause_polls(Requester::Certificates, retry_at),
+                match result.map_err(|error| fetcher.handle_job_error(node, peering, actions, source, error))
+                {
+                    Ok(response) => {
+                        self.handle_verified(node, peering, fetcher, source, request, response, byte_count)
+                    }
+                    Err(retry_at) => fetcher.requests.polls.pause_polls(Requester::Certificates, retry_at),
                 }
             }
             CertificateOutcome::Recovered { interval, liars, result } => {
-                self.shards.handle_recovered(context, interval, liars, result)
+                self.shards.handle_recovered(node, peering, fetcher, actions, interval, liars, result)
             }
             CertificateOutcome::Described { interval, description } => {
                 self.shards.set_description(interval, description)
@@ -149,7 +172,9 @@ impl Certificates {
 
     fn handle_verified(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
         source: ConnectionId,
         request: Request,
         response: CertificateResponse,
@@ -158,23 +183,23 @@ impl Certificates {
         match (request, response) {
             (Request::CertificateIndex { intervals }, CertificateResponse::Index(claims)) => {
                 let mut claims = Vec::from_iter(intervals.clone().zip(claims));
-                let local = &context.local.certificates;
+                let local = &node.local.certificates;
                 claims.retain(|(interval, claim)| claim.may_add_to(local.get_weight(*interval)));
-                self.shards.add_claims(context, source, &claims);
-                self.sync.add_index(context, source, intervals, claims);
+                self.shards.add_claims(node, fetcher, source, &claims);
+                self.sync.add_index(node, fetcher, source, intervals, claims);
             }
             (Request::Certificates { interval, heights }, CertificateResponse::Stored { has_changed }) => {
                 let added_heights =
-                    self.sync.handle_stored(context, source, (interval, heights), byte_count, has_changed);
+                    self.sync.handle_stored(node, source, (interval, heights), byte_count, has_changed);
                 if added_heights.is_some_and(|heights| self.deliveries.needs_any_height(interval, heights)) {
                     self.deliveries.restart_waits(|awaited_interval| awaited_interval >= interval);
                 }
                 if has_changed {
-                    context.credit_peer(source, 0);
+                    fetcher.credit_peer(peering, source, 0);
                 }
             }
             (request, CertificateResponse::Shards(reports)) => {
-                self.shards.add_response(context, source, &request, reports)
+                self.shards.add_response(node, peering, fetcher, source, &request, reports)
             }
             (request, response) => unreachable!("{response:?} is no response to {request:?}"),
         }
@@ -183,42 +208,46 @@ impl Certificates {
     /// `stream_heights` are the blocks that each stream still needs.
     pub(crate) fn poll(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         stream_heights: impl Iterator<Item = Range<u64>>,
         is_review_due: bool,
     ) {
         if is_review_due {
-            context.requests.polls.schedule_poll(Requester::Certificates);
-            self.catch_up.update(context, &self.sync, self.shards.is_adopting());
+            fetcher.requests.polls.schedule_poll(Requester::Certificates);
+            self.catch_up.update(node, peering, fetcher, &self.sync, self.shards.is_adopting());
             if self.deliveries.inherited_next_height > 0
-                && self.is_complete(context)
-                && !self.catch_up.awaits_announcement(context)
+                && self.is_complete(node, peering, fetcher)
+                && !self.catch_up.awaits_announcement(fetcher)
             {
                 let heights = 0..std::mem::take(&mut self.deliveries.inherited_next_height);
                 self.deliveries.first_hand_heights.insert(heights.clone());
-                run_job(context, CertificateJob::RecordFirstHand(heights));
+                run_job(actions, CertificateJob::RecordFirstHand(heights));
             }
         }
-        if !context.take_poll(Requester::Certificates) {
+        if !fetcher.take_poll(node, Requester::Certificates) {
             return;
         }
-        self.sync.backlog.close_if_settled(context);
-        let last_heights = self.update_deliveries(context, stream_heights);
+        self.sync.backlog.close_if_settled(node, fetcher);
+        let last_heights = self.update_deliveries(node, actions, stream_heights);
         let intervals = last_heights.iter().map(|&height| get_interval(height));
         self.shards.claimed_intervals =
             intervals.filter(|&interval| self.sync.has_coded_claim(interval)).collect();
-        self.sync.poll(context, &last_heights, |height| self.deliveries.needed_heights.contains(&height));
-        self.shards.poll(context);
+        self.sync.poll(node, fetcher, actions, &last_heights, |height| {
+            self.deliveries.needed_heights.contains(&height)
+        });
+        self.shards.poll(node, peering, fetcher, actions);
     }
 }
 
 /// Whether `peer` would have the certificates of `interval`: it holds the blocks, and is not catching up.
-fn is_witness(context: &Context, peer: &Peer, interval: u64) -> bool {
+fn is_witness(node: &NodeState, peer: &Peer, interval: u64) -> bool {
     let height = get_interval_heights(interval).start;
     shares_branch(peer)
         && !peer.is_syncing()
-        && (peer.announcement.raw_heights.contains(&height)
-            || peer.has_slice(context.local.find_epoch(height)))
+        && (peer.announcement.raw_heights.contains(&height) || peer.has_slice(node.local.find_epoch(height)))
 }
 
 /// Whether the claims of `peer` concern the held chain. A peer on another certified branch gets no requests.
@@ -227,27 +256,31 @@ fn shares_branch(peer: &Peer) -> bool {
 }
 
 /// The dialable peers that `is_eligible` accepts, or if there is none, those that dialed in.
-fn list_voters(context: &Context, is_eligible: impl Fn(&Peer) -> bool) -> Vec<&Peer> {
-    let peers = context.peers.iter().map(|entry| entry.1);
+fn list_voters<'a>(
+    peering: &Peering,
+    fetcher: &'a Fetcher,
+    is_eligible: impl Fn(&Peer) -> bool,
+) -> Vec<&'a Peer> {
+    let peers = fetcher.peers.iter().map(|entry| entry.1);
     let mut voters = Vec::from_iter(
         peers.filter(|peer| !peer.info.is_introduced && shares_branch(peer) && is_eligible(peer)),
     );
-    if voters.iter().any(|peer| is_dialable(context, peer)) {
-        voters.retain(|peer| is_dialable(context, peer));
+    if voters.iter().any(|peer| is_dialable(peering, peer)) {
+        voters.retain(|peer| is_dialable(peering, peer));
     }
     voters
 }
 
 /// Orders the eligible, responsive peers with [`draw_by_subnet`].
 fn draw_peers(
-    context: &mut Context,
-    is_eligible: impl Fn(&Context, ConnectionId, &Peer) -> bool,
+    node: &NodeState,
+    fetcher: &mut Fetcher,
+    is_eligible: impl Fn(ConnectionId, &Peer) -> bool,
 ) -> Vec<ConnectionId> {
-    let peers = (context.peers.iter()).filter(|(connection, peer)| {
-        is_eligible(context, *connection, peer) && peer.is_responsive(context.get_time())
-    });
+    let peers = (fetcher.peers.iter())
+        .filter(|(connection, peer)| is_eligible(*connection, peer) && peer.is_responsive(node.get_time()));
     let peers = Vec::from_iter(peers.map(|(connection, peer)| (peer.info.subnet, connection)));
-    draw_by_subnet(peers.into_iter(), &mut context.rng)
+    draw_by_subnet(peers.into_iter(), &mut fetcher.rng)
 }
 
 fn create_need(request: Request) -> Need {
@@ -255,6 +288,6 @@ fn create_need(request: Request) -> Need {
     Need::new(Requester::Certificates, Priority::Urgent, request, byte_count)
 }
 
-fn run_job(context: &mut Context, job: CertificateJob) {
-    context.actions.run_job(Job::Certificate(job));
+fn run_job(actions: &mut Actions, job: CertificateJob) {
+    actions.run_job(Job::Certificate(job));
 }

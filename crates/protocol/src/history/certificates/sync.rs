@@ -17,8 +17,10 @@ use super::requests::{PROBE_HEIGHT_COUNT, SourceRequests, draw_heights};
 use super::{create_need, draw_peers, shares_branch};
 use crate::address::Subnet;
 use crate::fetch::{Lateness, Peer, PendingRequest, Requester};
-use crate::state::context::Context;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
 use crate::wire::certificate_job::IntervalClaim;
+use crate::wire::event::Actions;
 use crate::wire::ids::ConnectionId;
 use crate::wire::message::{MAX_INTERVALS_PER_INDEX, Request};
 
@@ -93,22 +95,21 @@ impl Source {
     }
 
     /// The scheduled heights of `interval` whose header the node holds, and whose certificate this peer may still supply.
-    fn list_open_heights(&self, context: &Context, interval: u64) -> Vec<u64> {
-        let (held, heights) =
-            (context.local.certificates.get_summary(interval), get_interval_heights(interval));
+    fn list_open_heights(&self, node: &NodeState, interval: u64) -> Vec<u64> {
+        let (held, heights) = (node.local.certificates.get_summary(interval), get_interval_heights(interval));
         let denied_heights = self.denied_heights.get(&interval).copied().unwrap_or_default();
         let closed_heights = held.raw_heights | held.coded_heights | denied_heights;
-        let heights = heights.start + 1..heights.end.min(context.local.get_next_height());
-        let schedule = context.config.certificate_schedule.as_ref();
+        let heights = heights.start + 1..heights.end.min(node.local.get_next_height());
+        let schedule = node.config.certificate_schedule.as_ref();
         let is_scheduled = |height| schedule.is_none_or(|schedule| schedule.requires_certificate(height));
         heights.filter(|&height| !closed_heights.contains(height) && is_scheduled(height)).collect()
     }
 }
 
 /// Whether `claim` may exceed what the node holds. In the tip's interval, the headers that only `peer` has may explain that.
-fn has_surplus(context: &Context, peer: &Peer, interval: u64, claim: &IntervalClaim) -> bool {
+fn has_surplus(node: &NodeState, peer: &Peer, interval: u64, claim: &IntervalClaim) -> bool {
     let (held_weight, next_height) =
-        (context.local.certificates.get_weight(interval), context.local.get_next_height());
+        (node.local.certificates.get_weight(interval), node.local.get_next_height());
     let lead_count = peer.get_next_height().saturating_sub(next_height);
     let count_heights = |weight: u32| u64::from(weight / IntervalSummary::HEIGHT_WEIGHT);
     if claim.has_pruned {
@@ -142,11 +143,11 @@ pub(super) struct CertificateSync {
 
 impl CertificateSync {
     /// Whether a peer claims certificates of the interval of `height`, may yet do so, or is still receiving some.
-    pub(super) fn has_potential_source(&self, context: &Context, height: u64) -> bool {
-        let held_weight = context.local.certificates.total_weight;
-        context.peers.iter().filter(|(_, peer)| shares_branch(peer)).any(|(connection, peer)| {
+    pub(super) fn has_potential_source(&self, node: &NodeState, fetcher: &Fetcher, height: u64) -> bool {
+        let held_weight = node.local.certificates.total_weight;
+        fetcher.peers.iter().filter(|(_, peer)| shares_branch(peer)).any(|(connection, peer)| {
             peer.is_syncing()
-                || !context.local.certificates.has_had_weight(peer.announcement.certificate_weight)
+                || !node.local.certificates.has_had_weight(peer.announcement.certificate_weight)
                     && self.sources.get(&connection).is_none_or(|source| {
                         !source.has_indexed(held_weight, peer, height)
                             || source.claims.contains_key(&get_interval(height))
@@ -173,13 +174,14 @@ impl CertificateSync {
     /// Takes the open `claims` of a peer's index of `intervals`, in ascending order.
     pub(super) fn add_index(
         &mut self,
-        context: &Context,
+        node: &NodeState,
+        fetcher: &Fetcher,
         connection: ConnectionId,
         intervals: Range<u64>,
         mut claims: Vec<(u64, IntervalClaim)>,
     ) {
         let source = self.sources.entry(connection).or_default();
-        let is_syncing = context.peers.get(connection).is_some_and(Peer::is_syncing);
+        let is_syncing = fetcher.peers.get(connection).is_some_and(Peer::is_syncing);
         if std::mem::replace(&mut source.was_syncing, is_syncing) != is_syncing
             || source.claims.len() > 2 * MAX_CLAIM_COUNT
         {
@@ -199,24 +201,21 @@ impl CertificateSync {
             // A higher weight proves that an honest peer has a further certificate. A lower one may be of a subset.
             claims.retain(|entry| entry.1.has_raw);
             claims.sort_by_key(|&(interval, claim)| {
-                (
-                    claim.weight < context.local.certificates.get_weight(interval),
-                    interval < source.next_interval,
-                )
+                (claim.weight < node.local.certificates.get_weight(interval), interval < source.next_interval)
             });
             claims.truncate(MAX_CLAIM_COUNT);
             source.next_interval = claims.last().map_or(0, |entry| entry.0 + 1);
             return source.add_claims(claims.into_iter());
         }
-        context
+        fetcher
             .peers
             .get(connection)
             .into_iter()
-            .for_each(|peer| source.expire_index(context.local.certificates.total_weight, peer));
+            .for_each(|peer| source.expire_index(node.local.certificates.total_weight, peer));
         source.add_claims(claims.into_iter());
         let [start, end] =
             [intervals.start, intervals.end].map(|interval| get_interval_heights(interval).start);
-        source.indexed_heights.insert(start..context.local.get_next_height().clamp(start + 1, end));
+        source.indexed_heights.insert(start..node.local.get_next_height().clamp(start + 1, end));
     }
 
     /// Removes the claims of `interval` that add nothing to certificates of `held_weight`. A higher weight stays
@@ -237,20 +236,20 @@ impl CertificateSync {
     /// that the node holds now.
     pub(super) fn handle_stored(
         &mut self,
-        context: &Context,
+        node: &NodeState,
         connection: ConnectionId,
         (interval, heights): (u64, HeightMask),
         byte_count: u64,
         has_changed: bool,
     ) -> Option<HeightMask> {
-        let (source, now) = (self.sources.get_mut(&connection)?, context.get_time());
+        let (source, now) = (self.sources.get_mut(&connection)?, node.get_time());
         if has_changed {
             (source.index_delay, source.supplied_at) = (Duration::ZERO, Some(now));
             self.backlog.extend_deadline(now);
         }
         let sent_at = source.requests.find_request_time(interval, heights)?;
         source.requests.record_response(heights, byte_count, now - sent_at);
-        let added_heights = heights - !context.local.certificates.get_summary(interval).raw_heights;
+        let added_heights = heights - !node.local.certificates.get_summary(interval).raw_heights;
         // A response ends at the payload limit, so only one without any of `heights` denies them.
         if !has_changed && added_heights.is_empty() && source.claims.contains_key(&interval) {
             let denied_heights = source.denied_heights.entry(interval).or_default();
@@ -262,20 +261,22 @@ impl CertificateSync {
     /// Deliveries wait in the intervals of `last_heights`, for the certificates that `is_awaited` accepts.
     pub(super) fn poll(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         last_heights: &[u64],
         is_awaited: impl Fn(u64) -> bool,
     ) {
         self.sources.retain(|&connection, source| {
-            context
+            fetcher
                 .peers
                 .get(connection)
-                .inspect(|peer| source.expire_index(context.local.certificates.total_weight, peer))
+                .inspect(|peer| source.expire_index(node.local.certificates.total_weight, peer))
                 .is_some()
         });
-        self.cancel_obsolete_requests(context);
-        self.request_certificates(context, last_heights, &is_awaited);
-        let held_weight = context.local.certificates.total_weight;
+        self.cancel_obsolete_requests(fetcher, actions);
+        self.request_certificates(node, fetcher, actions, last_heights, &is_awaited);
+        let held_weight = node.local.certificates.total_weight;
         for &height in last_heights {
             let start = get_interval(height) / PAGE_INTERVAL_COUNT * PAGE_INTERVAL_COUNT;
             let need =
@@ -283,26 +284,27 @@ impl CertificateSync {
             let is_unindexed = |peer: &Peer, source: Option<&Source>| {
                 source.is_none_or(|source| !source.has_indexed(held_weight, peer, height))
             };
-            for connection in self.draw_sources(context, is_unindexed) {
-                context.get_engine().fetch_from(need.clone(), connection);
+            for connection in self.draw_sources(node, fetcher, is_unindexed) {
+                fetcher.get_engine(node, actions).fetch_from(need.clone(), connection);
             }
         }
-        self.request_whole_index(context);
+        self.request_whole_index(node, fetcher, actions);
     }
 
     /// Draws among the peers that may have certificates which this node lacks.
     fn draw_sources(
         &self,
-        context: &mut Context,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
         is_eligible: impl Fn(&Peer, Option<&Source>) -> bool,
     ) -> Vec<ConnectionId> {
-        draw_peers(context, |context, connection, peer| {
+        draw_peers(node, fetcher, |connection, peer| {
             is_eligible(peer, self.sources.get(&connection))
-                && !context.local.certificates.has_had_weight(peer.announcement.certificate_weight)
+                && !node.local.certificates.has_had_weight(peer.announcement.certificate_weight)
         })
     }
 
-    fn cancel_obsolete_requests(&self, context: &mut Context) {
+    fn cancel_obsolete_requests(&self, fetcher: &mut Fetcher, actions: &mut Actions) {
         let is_obsolete = |pending: &PendingRequest| {
             let Request::Certificates { interval, heights } = pending.request else { return false };
             self.sources.get(&pending.connection).is_some_and(|source| {
@@ -310,13 +312,13 @@ impl CertificateSync {
                     && !source.claims.contains_key(&interval)
             })
         };
-        context.requests.cancel_claims(Requester::Certificates, is_obsolete, &mut context.actions);
+        fetcher.requests.cancel_claims(Requester::Certificates, is_obsolete, actions);
     }
 
     /// A request is late after a time that received bytes do not extend. That time grows with each request for the
     /// interval, since the local link may be the cause.
-    fn list_open_requests(&self, context: &Context) -> Vec<OpenRequest> {
-        let requests = context.requests.iter_claims(Requester::Certificates).filter_map(|pending| {
+    fn list_open_requests(&self, node: &NodeState, fetcher: &Fetcher) -> Vec<OpenRequest> {
+        let requests = fetcher.requests.iter_claims(Requester::Certificates).filter_map(|pending| {
             let Request::Certificates { interval, heights } = pending.request else { return None };
             let source = self.sources.get(&pending.connection)?;
             Some((pending, source, interval, heights, source.requests.find_request_time(interval, heights)?))
@@ -331,15 +333,15 @@ impl CertificateSync {
         )| {
             let copy_count =
                 requests.iter().filter(|other| other.2 == interval && other.4 <= sent_at).count();
-            let timeout = context.requests.get_progress_timeout(&context.peers, pending.byte_count);
+            let timeout = fetcher.requests.get_progress_timeout(&fetcher.peers, pending.byte_count);
             let max_lateness =
                 if source.supplied_at.is_some() { Lateness::Lagging } else { Lateness::OnTime };
             OpenRequest {
                 connection: pending.connection,
-                subnet: context.peers.get(pending.connection).map(|peer| peer.info.subnet),
+                subnet: fetcher.peers.get(pending.connection).map(|peer| peer.info.subnet),
                 interval,
                 is_on_time: pending.lateness <= max_lateness
-                    && context.get_time() < sent_at + timeout * copy_count as u32,
+                    && node.get_time() < sent_at + timeout * copy_count as u32,
                 is_probe: source.requests.height_count.is_none()
                     && heights.count_heights() as usize <= PROBE_HEIGHT_COUNT,
             }
@@ -360,15 +362,17 @@ impl CertificateSync {
     /// Sources are drawn and not ranked, since liars answer first. The connections of a subnet take turns.
     fn request_certificates(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         last_heights: &[u64],
         is_awaited: &impl Fn(u64) -> bool,
     ) {
-        let (now, mut open_requests) = (context.get_time(), self.list_open_requests(context));
-        let mut connections =
-            self.draw_sources(context, |_, source| source.is_some_and(|source| !source.claims.is_empty()));
+        let (now, mut open_requests) = (node.get_time(), self.list_open_requests(node, fetcher));
+        let mut connections = self
+            .draw_sources(node, fetcher, |_, source| source.is_some_and(|source| !source.claims.is_empty()));
         // A peer that is catching up also claims the scheduled certificates that it lacks.
-        connections.sort_by_key(|&connection| context.peers.get(connection).is_some_and(Peer::is_syncing));
+        connections.sort_by_key(|&connection| fetcher.peers.get(connection).is_some_and(Peer::is_syncing));
         for connection in connections {
             let claims = &self.sources[&connection].claims;
             let awaited_claims =
@@ -379,9 +383,9 @@ impl CertificateSync {
                 if active_requests.clone().count() >= MAX_ACTIVE_COUNT {
                     return;
                 }
-                let peer = context.peers.get(connection).expect("drawn peers are connected");
+                let peer = fetcher.peers.get(connection).expect("drawn peers are connected");
                 let subnet = Some(peer.info.subnet);
-                if !context.requests.is_source_free(now, Requester::Certificates, (connection, peer))
+                if !fetcher.requests.is_source_free(now, Requester::Certificates, (connection, peer))
                     || active_requests
                         .clone()
                         .any(|other| other.subnet == subnet && other.connection != connection)
@@ -397,30 +401,30 @@ impl CertificateSync {
                     continue;
                 }
                 let source = self.sources.entry(connection).or_default();
-                let open_heights = source.list_open_heights(context, interval);
+                let open_heights = source.list_open_heights(node, interval);
                 if open_heights.is_empty() {
                     source.claims.entry(interval).and_modify(|claim| claim.has_raw = false);
-                    let held_weight = context.local.certificates.get_weight(interval);
+                    let held_weight = node.local.certificates.get_weight(interval);
                     if source
                         .claims
                         .get(&interval)
-                        .is_some_and(|claim| !has_surplus(context, peer, interval, claim))
+                        .is_some_and(|claim| !has_surplus(node, peer, interval, claim))
                     {
                         source.claims.remove(&interval);
                         source.denied_heights.remove(&interval);
                     }
                     self.remove_met_claims(interval, held_weight);
-                    context.requests.polls.schedule_poll(Requester::Certificates);
+                    fetcher.requests.polls.schedule_poll(Requester::Certificates);
                     continue;
                 }
                 let heights = draw_heights(
                     open_heights,
                     height_count.unwrap_or(PROBE_HEIGHT_COUNT),
                     is_awaited,
-                    &mut context.rng,
+                    &mut fetcher.rng,
                 );
                 let need = create_need(Request::Certificates { interval, heights });
-                if context.get_engine().fetch_from(need, connection).is_some() {
+                if fetcher.get_engine(node, actions).fetch_from(need, connection).is_some() {
                     source.requests.record_request(now, interval, heights);
                     let is_probe = height_count.is_none();
                     open_requests.push(OpenRequest {
@@ -435,28 +439,35 @@ impl CertificateSync {
         }
     }
 
-    fn request_whole_index(&mut self, context: &mut Context) -> Option<()> {
-        let now = Some(context.get_time()).filter(|&now| now >= self.index_at)?;
-        let interval_count = get_interval(context.local.get_tip()?.height) + 1;
+    fn request_whole_index(
+        &mut self,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+    ) -> Option<()> {
+        let now = Some(node.get_time()).filter(|&now| now >= self.index_at)?;
+        let interval_count = get_interval(node.local.get_tip()?.height) + 1;
         let includes_lower = now >= self.lower_indexed_at + LOWER_INDEX_INTERVAL;
-        let claims_other = |context: &Context, peer: &Peer| {
+        let claims_other = |peer: &Peer| {
             !peer.is_syncing()
-                && peer.get_next_height() == context.local.get_next_height()
-                && !context.local.certificates.has_had_weight(peer.announcement.certificate_weight)
+                && peer.get_next_height() == node.local.get_next_height()
+                && !node.local.certificates.has_had_weight(peer.announcement.certificate_weight)
         };
-        let connections = draw_peers(context, |context, connection, peer| {
-            (claims_more(context, peer) || includes_lower && claims_other(context, peer))
-                && peer.get_next_height() <= context.local.get_next_height() + MAX_SOURCE_LEAD_BLOCKS
+        let connections = draw_peers(node, fetcher, |connection, peer| {
+            (claims_more(node, peer) || includes_lower && claims_other(peer))
+                && peer.get_next_height() <= node.local.get_next_height() + MAX_SOURCE_LEAD_BLOCKS
                 && self
                     .sources
                     .get(&connection)
                     .is_none_or(|source| source.indexed_at + source.index_delay <= now)
         });
         let connection = *connections.first()?;
-        let start = context.rng.random_range(0..interval_count.div_ceil(MAX_INTERVALS_PER_INDEX))
+        let start = fetcher.rng.random_range(0..interval_count.div_ceil(MAX_INTERVALS_PER_INDEX))
             * MAX_INTERVALS_PER_INDEX;
         let intervals = start..interval_count.min(start + MAX_INTERVALS_PER_INDEX);
-        context.get_engine().fetch_from(create_need(Request::CertificateIndex { intervals }), connection)?;
+        fetcher
+            .get_engine(node, actions)
+            .fetch_from(create_need(Request::CertificateIndex { intervals }), connection)?;
         let (source, delay) = (
             self.sources.entry(connection).or_default(),
             Duration::from_secs(1 + interval_count / INDEXED_INTERVALS_PER_S),
@@ -464,7 +475,7 @@ impl CertificateSync {
         (source.indexed_at, source.index_delay) =
             (now, (2 * source.index_delay).max(delay).min(MAX_INDEX_DELAY));
         self.index_at = now + delay;
-        if context.peers.get(connection).is_some_and(|peer| !claims_more(context, peer)) {
+        if fetcher.peers.get(connection).is_some_and(|peer| !claims_more(node, peer)) {
             self.lower_indexed_at = now;
         }
         Some(())
@@ -472,9 +483,9 @@ impl CertificateSync {
 }
 
 /// Whether `peer` claims certificates that this node lacks, apart from those that come with the next few headers.
-pub(super) fn claims_more(context: &Context, peer: &Peer) -> bool {
+pub(super) fn claims_more(node: &NodeState, peer: &Peer) -> bool {
     shares_branch(peer)
-        && exceeds_weight(peer, (context.local.get_next_height(), context.local.certificates.total_weight))
+        && exceeds_weight(peer, (node.local.get_next_height(), node.local.certificates.total_weight))
 }
 
 /// Whether `peer` claims more than `weight`, apart from the certificates of a few headers from `next_height` on.

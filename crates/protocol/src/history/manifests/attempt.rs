@@ -7,8 +7,11 @@ use rangemap::RangeSet;
 use super::copy::is_holder;
 use super::stall::StallWatch;
 use crate::fetch::Peer;
+use crate::peers::Peering;
 use crate::peers::{HolderSearch, MAX_COPY_PEER_COUNT};
-use crate::state::context::Context;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
+use crate::wire::event::Actions;
 
 /// More holders than this are searched for only while the link is not full.
 const TARGET_HOLDER_COUNT: usize = 6;
@@ -51,7 +54,10 @@ impl Attempt {
     /// [`StallWatch::update`].
     pub(super) fn review(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         (needed, offered): (&RangeSet<u64>, &RangeSet<u64>),
         droplet_count: u64,
         grace_time: Duration,
@@ -60,21 +66,21 @@ impl Attempt {
         if has_searched && offered.is_empty() {
             self.watch.record_no_offer();
         }
-        let is_stalled = self.watch.update(context, droplet_count, grace_time);
+        let is_stalled = self.watch.update(node, fetcher, actions, droplet_count, grace_time);
         self.has_failed = is_stalled && (self.has_failed || has_searched && self.search.is_none());
 
-        let (now, is_late) = (context.get_time(), self.watch.is_late());
+        let (now, is_late) = (node.get_time(), self.watch.is_late());
         let request_bytes =
             if is_late && !self.has_failed { LATE_BYTES_PER_REQUEST } else { BYTES_PER_REQUEST };
-        let probe_count = (context.count_slice_bytes(needed) / request_bytes).min(MAX_REQUEST_COUNT);
+        let probe_count = (node.count_slice_bytes(needed) / request_bytes).min(MAX_REQUEST_COUNT);
         let target_count =
-            if context.requests.is_link_limited() { TARGET_HOLDER_COUNT } else { MAX_COPY_PEER_COUNT };
+            if fetcher.requests.is_link_limited() { TARGET_HOLDER_COUNT } else { MAX_COPY_PEER_COUNT };
         // Another joiner, or a peer that has only made a claim, must not end the search.
         let is_complete_holder = |(_, peer): &(_, &Peer)| {
-            let epochs = peer.announcement.get_offered_epochs(context.slice);
+            let epochs = peer.announcement.get_offered_epochs(node.slice);
             peer.is_reliable(now) && needed.iter().all(|needed| epochs.gaps(needed).next().is_none())
         };
-        if !is_late && context.peers.iter().filter(is_complete_holder).count() >= target_count {
+        if !is_late && fetcher.peers.iter().filter(is_complete_holder).count() >= target_count {
             return self.search = None;
         }
         let max_interval = if is_stalled { MAX_STALLED_SEARCH_INTERVAL } else { MAX_SEARCH_INTERVAL };
@@ -83,7 +89,7 @@ impl Attempt {
             || (is_stalled || offered.is_empty()) && !has_searched
             || self.search_ended_at.is_none_or(|ended_at| now >= ended_at + interval)
         {
-            let Context { peering, peers, actions, slice, config, .. } = context;
+            let (NodeState { slice, config, .. }, peers) = (node, &fetcher.peers);
             let search = self.search.get_or_insert_with(|| HolderSearch::new(now, *slice));
             search.max_request_count = config.peering.idle_outbound_count + probe_count as usize;
             let is_idle = |connection| peers.get(connection).is_some_and(|peer| peer.is_idle());
@@ -96,10 +102,10 @@ impl Attempt {
 }
 
 /// Whether another id would probably supply the `needed` epochs sooner than the connected holders.
-pub(super) fn are_holders_slow(context: &Context, needed: &RangeSet<u64>) -> bool {
+pub(super) fn are_holders_slow(node: &NodeState, fetcher: &Fetcher, needed: &RangeSet<u64>) -> bool {
     let holders =
-        context.peers.iter().filter(|(_, peer)| is_holder(peer, context.slice) && !peer.is_on_probation());
+        fetcher.peers.iter().filter(|(_, peer)| is_holder(peer, node.slice) && !peer.is_on_probation());
     let bytes_per_s: f64 = holders.map(|(_, peer)| peer.speed.seconds_per_byte.recip()).sum();
-    let time_left_s = context.count_slice_bytes(needed) as f64 / bytes_per_s.max(DRIP_BYTES_PER_S);
+    let time_left_s = node.count_slice_bytes(needed) as f64 / bytes_per_s.max(DRIP_BYTES_PER_S);
     bytes_per_s < SLOW_BYTES_PER_S && time_left_s > MIN_SLOW_COPY_TIME_S
 }

@@ -15,8 +15,11 @@ use rangemap::RangeSet;
 use crate::address::Subnet;
 use crate::history::reads::Reads;
 use crate::history::rebuild::Rebuild;
+use crate::peers::Peering;
 use crate::state::blame::{Blame, ban_mismatched_sources};
-use crate::state::context::Context;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
+use crate::wire::event::Actions;
 use crate::wire::job::{BlockOrigin, Inventory, Job, LocalError};
 use crate::wire::manifest_job::CopyId;
 use crate::wire::manifest_keys::KeyJob;
@@ -93,13 +96,15 @@ impl ManifestChecker {
     /// Draws tests among the copies that are new in `inventory`. Call it before that replaces the node's own.
     pub(crate) fn handle_inventory(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &mut Fetcher,
         reads: &mut Reads,
         inventory: &Inventory,
     ) {
-        let previous = context.local.get_inventory();
+        let previous = node.local.get_inventory();
         if inventory.statements.get_disabled_keys() != previous.statements.get_disabled_keys() {
-            context.blame = Blame::default();
+            fetcher.blame = Blame::default();
         }
         let new_epochs =
             inventory.key_copy_epochs.iter().flat_map(|epochs| previous.key_copy_epochs.gaps(epochs));
@@ -107,13 +112,13 @@ impl ManifestChecker {
         if new_epochs.is_empty() {
             return;
         }
-        let missing_epochs = RangeSet::from_iter(context.local.get_missing_slices());
+        let missing_epochs = RangeSet::from_iter(node.local.get_missing_slices());
         let copyable_epochs = missing_epochs.intersection(inventory.statements.get_attested(Topic::Manifest));
         let planned_count =
             self.copied_count + copyable_epochs.map(|epochs| epochs.end - epochs.start).sum::<u64>();
         self.copied_count += new_epochs.len() as u64;
         self.planned_count = planned_count.max(self.copied_count);
-        new_epochs.into_iter().for_each(|epoch| self.draw_test(context, reads, epoch));
+        new_epochs.into_iter().for_each(|epoch| self.draw_test(node, peering, fetcher, reads, epoch));
     }
 
     /// The droplets that tests may still download.
@@ -123,20 +128,27 @@ impl ManifestChecker {
     }
 
     /// Of a join that copies `planned_count` slices, about the square root get a test of one droplet.
-    fn draw_test(&mut self, context: &mut Context, reads: &mut Reads, epoch: u64) {
-        let (budget_count, epoch_cost) = (self.get_budget_count(), count_rebuild_droplets(context));
+    fn draw_test(
+        &mut self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &mut Fetcher,
+        reads: &mut Reads,
+        epoch: u64,
+    ) {
+        let (budget_count, epoch_cost) = (self.get_budget_count(), count_rebuild_droplets(node));
         if self.epoch_check.is_none()
             && epoch_cost <= budget_count
-            && is_rebuildable(context, epoch)
-            && context.rng.random_bool(EPOCH_TEST_SHARE * f64::from(SLICE_DROPLET_COUNT) / epoch_cost as f64)
+            && is_rebuildable(node, epoch)
+            && fetcher.rng.random_bool(EPOCH_TEST_SHARE * f64::from(SLICE_DROPLET_COUNT) / epoch_cost as f64)
         {
             self.spent_count += epoch_cost;
-            let copy = CopyId { epoch, slice: context.slice };
-            self.epoch_check = Some(EpochCheck { copy, reporter: None, started_at: context.get_time() });
-        } else if self.droplet_test.is_none() && context.rng.random_range(0..=self.planned_count.isqrt()) == 0
+            let copy = CopyId { epoch, slice: node.slice };
+            self.epoch_check = Some(EpochCheck { copy, reporter: None, started_at: node.get_time() });
+        } else if self.droplet_test.is_none() && fetcher.rng.random_range(0..=self.planned_count.isqrt()) == 0
         {
             let allowed_count = budget_count.min(MAX_TEST_DROPLET_COUNT);
-            self.droplet_test = draw_droplet_test(context, epoch, allowed_count);
+            self.droplet_test = draw_droplet_test(node, peering, fetcher, epoch, allowed_count);
             if self.droplet_test.is_some() {
                 self.spent_count += allowed_count;
                 reads.test_allowance_count = allowed_count;
@@ -152,7 +164,10 @@ impl ManifestChecker {
     /// The executor itself refutes the manifest of a false copy.
     pub(crate) fn handle_read_outcome(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         reads: &mut Reads,
         outcome: &ReadOutcome,
     ) {
@@ -162,7 +177,14 @@ impl ManifestChecker {
         {
             tracing::debug!(epoch, %droplet, ?result, "tested a copied droplet against the headers");
             if *result == Ok(true) {
-                ban_mismatched_sources(context, CopyId { epoch, slice: droplet.slice }, Some(droplet.slot));
+                ban_mismatched_sources(
+                    node,
+                    peering,
+                    fetcher,
+                    actions,
+                    CopyId { epoch, slice: droplet.slice },
+                    Some(droplet.slot),
+                );
             }
             self.end_droplet_test(reads);
         }
@@ -176,26 +198,29 @@ impl ManifestChecker {
 
     pub(super) fn handle_checked(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         copy: CopyId,
         result: Result<bool, LocalError>,
     ) {
         self.is_job_running = false;
         match result {
-            Ok(true) => ban_mismatched_sources(context, copy, None),
+            Ok(true) => ban_mismatched_sources(node, peering, fetcher, actions, copy, None),
             Ok(false) => {}
-            Err(error) => _ = context.record_local_error(error),
+            Err(error) => _ = fetcher.record_local_error(node, error),
         }
         if self.epoch_check.as_ref().is_some_and(|check| check.copy == copy) {
-            self.end_epoch_check(context);
+            self.end_epoch_check(node);
         }
     }
 
     /// A report is charged unless its manifest has ceased to count.
-    fn end_epoch_check(&mut self, context: &Context) {
-        let now = context.get_time();
+    fn end_epoch_check(&mut self, node: &NodeState) {
+        let now = node.get_time();
         if let Some(EpochCheck { copy, reporter: Some(subnet), .. }) = self.epoch_check.take()
-            && has_key_manifest(context, copy.epoch)
+            && has_key_manifest(node, copy.epoch)
         {
             self.next_report_at = now + REPORT_INTERVAL;
             self.next_subnet_reports.retain(|_, next_at| now < *next_at);
@@ -207,102 +232,116 @@ impl ManifestChecker {
     /// the budget of its tests, since a false report could otherwise multiply its download.
     pub(crate) fn review_checks(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
         rebuild: &Rebuild,
         reads: &mut Reads,
         has_joined: bool,
     ) {
-        let now = context.get_time();
+        let now = node.get_time();
         if let Some(test) = &self.droplet_test
             && (now >= test.started_at + STALL_TIMEOUT
-                || test.droplet.slice != context.slice
-                || !has_key_manifest(context, test.epoch))
+                || test.droplet.slice != node.slice
+                || !has_key_manifest(node, test.epoch))
         {
             self.end_droplet_test(reads);
         }
         if let Some(EpochCheck { copy, started_at, .. }) = self.epoch_check
             && (now >= started_at + REPORT_INTERVAL
-                || !has_key_manifest(context, copy.epoch)
+                || !has_key_manifest(node, copy.epoch)
                 || rebuild.get_stall_time(now, copy.epoch).is_some_and(|time| time >= STALL_TIMEOUT))
         {
-            self.end_epoch_check(context);
+            self.end_epoch_check(node);
         }
         let is_copying =
-            !has_joined && (self.copied_count > 0 || !context.local.get_missing_slices().is_empty());
-        let cost = if is_copying && !rebuild.is_active() { count_rebuild_droplets(context) } else { 0 };
+            !has_joined && (self.copied_count > 0 || !node.local.get_missing_slices().is_empty());
+        let cost = if is_copying && !rebuild.is_active() { count_rebuild_droplets(node) } else { 0 };
         if self.epoch_check.is_none() && now >= self.next_report_at && cost <= self.get_budget_count() {
-            self.epoch_check = self.draw_report(context).inspect(|_| self.spent_count += cost);
+            self.epoch_check = self.draw_report(node, fetcher).inspect(|_| self.spent_count += cost);
         }
     }
 
     /// Each subnet has the same chance, however many keys and connections it has.
-    fn draw_report(&self, context: &mut Context) -> Option<EpochCheck> {
-        let now = context.get_time();
-        context.local.get_inventory().key_manifest_epochs.first()?;
+    fn draw_report(&self, node: &NodeState, fetcher: &mut Fetcher) -> Option<EpochCheck> {
+        let now = node.get_time();
+        node.local.get_inventory().key_manifest_epochs.first()?;
         let mut reports = BTreeMap::new();
-        for (_, peer) in context.peers.iter() {
+        for (_, peer) in fetcher.peers.iter() {
             for &(_, Refutation { epoch, slice }) in &peer.key_claims.reports {
                 if self.next_subnet_reports.get(&peer.info.subnet).is_none_or(|next_at| now >= *next_at)
-                    && slice < context.config.coding.slice_count
-                    && has_key_manifest(context, epoch)
-                    && is_rebuildable(context, epoch)
+                    && slice < node.config.coding.slice_count
+                    && has_key_manifest(node, epoch)
+                    && is_rebuildable(node, epoch)
                 {
                     reports.insert(peer.info.subnet, CopyId { epoch, slice });
                 }
             }
         }
-        let (subnet, copy) = reports.into_iter().choose(&mut context.rng)?;
+        let (subnet, copy) = reports.into_iter().choose(&mut fetcher.rng)?;
         tracing::info!("a peer reports that the manifest of epoch {} is false; checking it", copy.epoch);
         Some(EpochCheck { copy, reporter: Some(subnet), started_at: now })
     }
 
     /// Starts the jobs whose symbols have arrived. Call it before the rebuild closes its complete decoders.
-    pub(crate) fn poll(&mut self, context: &mut Context, rebuild: &Rebuild, reads: &mut Reads) {
+    pub(crate) fn poll(
+        &mut self,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+        rebuild: &Rebuild,
+        reads: &mut Reads,
+    ) {
         if let Some(test) = self.droplet_test.as_mut().filter(|test| !test.is_verifying)
             && let Some(session) = reads.sessions.get_mut(&test.epoch)
             && session.iter_unknown(&test.neighbors).next().is_none()
         {
             test.is_verifying = true;
-            session.verify_droplet(context, test.droplet, None);
+            session.verify_droplet(actions, test.droplet, None);
         }
         let suspected =
-            context.blame.suspected_slice.map(|Refutation { epoch, slice }| CopyId { epoch, slice });
+            fetcher.blame.suspected_slice.map(|Refutation { epoch, slice }| CopyId { epoch, slice });
         for copy @ CopyId { epoch, slice } in self.epoch_check.iter().map(|check| check.copy).chain(suspected)
         {
             let origin =
                 if rebuild.is_complete(epoch) { BlockOrigin::Decoder(epoch) } else { BlockOrigin::Raw };
-            if !self.is_job_running && (origin != BlockOrigin::Raw || context.local.has_all_bodies(epoch)) {
+            if !self.is_job_running && (origin != BlockOrigin::Raw || node.local.has_all_bodies(epoch)) {
                 self.is_job_running = true;
-                context.blame.suspected_slice.take_if(|_| suspected == Some(copy));
-                context.actions.run_job(Job::Key(KeyJob::CheckManifest { epoch, slice, origin }));
+                fetcher.blame.suspected_slice.take_if(|_| suspected == Some(copy));
+                actions.run_job(Job::Key(KeyJob::CheckManifest { epoch, slice, origin }));
             }
         }
     }
 }
 
-fn count_rebuild_droplets(context: &Context) -> u64 {
-    (REBUILD_COST * f64::from(context.config.coding.symbol_count)) as u64
+fn count_rebuild_droplets(node: &NodeState) -> u64 {
+    (REBUILD_COST * f64::from(node.config.coding.symbol_count)) as u64
 }
 
-fn has_key_manifest(context: &Context, epoch: u64) -> bool {
-    context.local.get_inventory().key_manifest_epochs.contains(&epoch)
+fn has_key_manifest(node: &NodeState, epoch: u64) -> bool {
+    node.local.get_inventory().key_manifest_epochs.contains(&epoch)
 }
 
 /// An epoch that only an archive has would arrive raw, and stay on disk beyond the storage cap.
-fn is_rebuildable(context: &Context, epoch: u64) -> bool {
-    context.local.is_saved(epoch)
-        || !context.local.get_inventory().statements.get_attested(Topic::Archived).contains(&epoch)
+fn is_rebuildable(node: &NodeState, epoch: u64) -> bool {
+    node.local.is_saved(epoch)
+        || !node.local.get_inventory().statements.get_attested(Topic::Archived).contains(&epoch)
 }
 
 /// Draws among the sparse droplets of which all neighbors but one, and at most `max_count`, are the plain droplets of
 /// known holders.
-fn draw_droplet_test(context: &mut Context, epoch: u64, max_count: u64) -> Option<DropletTest> {
-    let graph = context.create_graph(context.local.get_epoch(epoch)?);
-    let holders = context.peering.iter_known_holders(context.now).filter(|holder| holder.failure_count == 0);
+fn draw_droplet_test(
+    node: &NodeState,
+    peering: &Peering,
+    fetcher: &mut Fetcher,
+    epoch: u64,
+    max_count: u64,
+) -> Option<DropletTest> {
+    let graph = node.create_graph(node.local.get_epoch(epoch)?);
+    let holders = peering.iter_known_holders(node.now).filter(|holder| holder.failure_count == 0);
     let plain_symbols = BTreeSet::from_iter(
         holders.flat_map(|holder| graph.get_neighbors(DropletId { slice: holder.slice, slot: 0 })),
     );
-    let (slice, started_at) = (context.slice, context.get_time());
+    let (slice, started_at) = (node.slice, node.get_time());
     let tests = (1..SPARSE_SLOT_COUNT).map(|slot| DropletId { slice, slot }).filter_map(|droplet| {
         let mut neighbors = graph.get_neighbors(droplet).to_vec();
         neighbors.sort_by_key(|symbol| !plain_symbols.contains(symbol));
@@ -310,7 +349,7 @@ fn draw_droplet_test(context: &mut Context, epoch: u64, max_count: u64) -> Optio
         (neighbors.len() as u64 <= max_count && neighbors.iter().all(|symbol| plain_symbols.contains(symbol)))
             .then_some(DropletTest { epoch, droplet, neighbors, started_at, is_verifying: false })
     });
-    tests.choose(&mut context.rng)
+    tests.choose(&mut fetcher.rng)
 }
 
 /// The alarm of a node that has disabled a key.

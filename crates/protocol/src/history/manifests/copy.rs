@@ -9,7 +9,10 @@ use rangemap::RangeSet;
 use super::run_job;
 use super::sync::request_data;
 use crate::fetch::{Peer, Requester};
-use crate::state::context::Context;
+use crate::peers::Peering;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
+use crate::wire::event::Actions;
 use crate::wire::ids::ConnectionId;
 use crate::wire::job::{JobError, LocalError};
 use crate::wire::manifest_job::{CopyId, ManifestJob};
@@ -46,14 +49,13 @@ pub(super) fn is_holder(peer: &Peer, slice: SliceId) -> bool {
 }
 
 impl Copier {
-    pub(super) fn count_unstored_bytes(&self, context: &Context) -> u64 {
+    pub(super) fn count_unstored_bytes(&self, node: &NodeState) -> u64 {
         let open_bytes = self.copies.values().map(|copy| {
             copy.droplet_bytes.unwrap_or(0)
                 * copy.is_verified.iter().filter(|&&is_verified| is_verified).count() as u64
         });
-        let storing = self.storing.iter().filter(|id| !context.local.has_slice(id.epoch));
-        open_bytes.sum::<u64>()
-            + context.count_slice_bytes(&storing.map(|id| id.epoch..id.epoch + 1).collect())
+        let storing = self.storing.iter().filter(|id| !node.local.has_slice(id.epoch));
+        open_bytes.sum::<u64>() + node.count_slice_bytes(&storing.map(|id| id.epoch..id.epoch + 1).collect())
     }
 
     pub(super) fn is_storing(&self) -> bool {
@@ -80,29 +82,47 @@ impl Copier {
 
     pub(super) fn handle_opened(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         source: ConnectionId,
         id: CopyId,
         result: Result<u64, JobError>,
     ) {
         let request = Request::DropletHashes { epoch: id.epoch, slice: id.slice };
-        let droplet_bytes = self.end_verification(context, source, id, &request, result);
+        let droplet_bytes =
+            self.end_verification(node, peering, fetcher, actions, source, id, &request, result);
         match self.copies.get_mut(&id) {
             Some(copy) => copy.droplet_bytes = droplet_bytes,
-            None => run_job(context, ManifestJob::CloseCopy(id)),
+            None => run_job(actions, ManifestJob::CloseCopy(id)),
         }
     }
 
     pub(super) fn handle_copied(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         source: ConnectionId,
         epoch: u64,
         droplet: DropletId,
         result: Result<(), JobError>,
     ) {
         let id = CopyId { epoch, slice: droplet.slice };
-        if self.end_verification(context, source, id, &Request::Droplet { epoch, droplet }, result).is_some()
+        if self
+            .end_verification(
+                node,
+                peering,
+                fetcher,
+                actions,
+                source,
+                id,
+                &Request::Droplet { epoch, droplet },
+                result,
+            )
+            .is_some()
             && let Some(copy) = self.copies.get_mut(&id).filter(|copy| copy.droplet_bytes.is_some())
         {
             copy.is_verified[droplet.slot as usize] = true;
@@ -112,19 +132,23 @@ impl Copier {
 
     pub(super) fn handle_stored(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
         id: CopyId,
         result: Result<(), LocalError>,
     ) {
         self.storing.remove(&id);
         if let Err(error) = result {
-            context.pause_requester(Requester::Manifests, error);
+            fetcher.pause_requester(node, Requester::Manifests, error);
         }
     }
 
     fn end_verification<T>(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         source: ConnectionId,
         id: CopyId,
         request: &Request,
@@ -134,39 +158,43 @@ impl Copier {
             // The executor's copy may now differ from this one, so it starts again. If it was closed before, that is
             // the cause of the error.
             if self.copies.remove(&id).is_none() {
-                context.requests.end_verification(
-                    &mut context.peers,
+                fetcher.requests.end_verification(
+                    &mut fetcher.peers,
                     (Requester::Manifests, source),
                     request,
                 );
                 return None;
             }
-            run_job(context, ManifestJob::CloseCopy(id));
+            run_job(actions, ManifestJob::CloseCopy(id));
         }
-        context.end_verification((Requester::Manifests, source), request, result).map(|(value, _)| value)
+        fetcher
+            .end_verification(node, peering, actions, (Requester::Manifests, source), request, result)
+            .map(|(value, _)| value)
     }
 
     /// Opens copies for the first of the `offered` epochs. A copy whose holders have left keeps its droplets
     /// while it is `needed` and no other epoch is on offer.
     pub(super) fn select_epochs(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        fetcher: &Fetcher,
+        actions: &mut Actions,
         needed: &RangeSet<u64>,
         offered: &RangeSet<u64>,
     ) {
-        let slice = context.slice;
+        let slice = node.slice;
         let kept = if offered.is_empty() { needed } else { offered };
         let is_obsolete = |id: &CopyId, _: &mut SliceCopy| id.slice != slice || !kept.contains(&id.epoch);
         for (id, _) in self.copies.extract_if(.., is_obsolete) {
-            run_job(context, ManifestJob::CloseCopy(id));
+            run_job(actions, ManifestJob::CloseCopy(id));
         }
-        let coding = &context.config.coding;
+        let coding = &node.config.coding;
         let slice_bytes =
             coding.epoch_bytes.div_ceil(coding.symbol_count.into()) * u64::from(SLICE_DROPLET_COUNT);
-        let max_count = (context.config.decode_budget_bytes / slice_bytes).clamp(1, MAX_COPY_COUNT) as usize;
+        let max_count = (node.config.decode_budget_bytes / slice_bytes).clamp(1, MAX_COPY_COUNT) as usize;
         for id in offered.iter().cloned().flatten().map(|epoch| CopyId { epoch, slice }) {
             let has_holder = || {
-                context
+                fetcher
                     .peers
                     .iter()
                     .any(|(_, peer)| peer.announcement.slice == slice && peer.has_slice(id.epoch))
@@ -182,15 +210,15 @@ impl Copier {
         }
     }
 
-    pub(super) fn poll(&mut self, context: &mut Context) {
+    pub(super) fn poll(&mut self, node: &NodeState, fetcher: &mut Fetcher, actions: &mut Actions) {
         let can_store = !self.is_store_deferred || self.iter_needs().next().is_none();
         let is_complete = |_: &CopyId, copy: &mut SliceCopy| can_store && !copy.is_verified.contains(&false);
         for (id, _) in self.copies.extract_if(.., is_complete) {
-            if id.slice == context.slice {
+            if id.slice == node.slice {
                 self.storing.insert(id);
-                run_job(context, ManifestJob::StoreCopy(id));
+                run_job(actions, ManifestJob::StoreCopy(id));
             } else {
-                run_job(context, ManifestJob::CloseCopy(id));
+                run_job(actions, ManifestJob::CloseCopy(id));
             }
         }
         // An archive serves all of its clients in epoch order.
@@ -198,10 +226,12 @@ impl Copier {
         let mut needs = Vec::from_iter(self.iter_needs());
         needs.sort_by_key(|(request, _)| match request {
             Request::Droplet { epoch, .. } if is_permuted => Some(
-                epoch ^ *self.order_mask.get_or_insert_with(|| context.rng.random_range(0..MAX_COPY_COUNT)),
+                epoch ^ *self.order_mask.get_or_insert_with(|| fetcher.rng.random_range(0..MAX_COPY_COUNT)),
             ),
             _ => None,
         });
-        needs.into_iter().for_each(|(request, byte_count)| request_data(context, request, byte_count));
+        needs
+            .into_iter()
+            .for_each(|(request, byte_count)| request_data(node, fetcher, actions, request, byte_count));
     }
 }

@@ -10,7 +10,10 @@ use std::time::Duration;
 use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::run_job;
-use crate::state::context::Context;
+use crate::peers::Peering;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
+use crate::wire::event::Actions;
 use crate::wire::ids::ConnectionId;
 use crate::wire::job::JobError;
 use crate::wire::manifest_job::{ManifestJob, ManifestSignature};
@@ -53,13 +56,15 @@ pub(crate) struct SignatureGossip {
 impl SignatureGossip {
     pub(crate) fn handle_signature(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        fetcher: &Fetcher,
+        actions: &mut Actions,
         source: ConnectionId,
         signature: ManifestSignature,
     ) {
-        let (key, epoch, inventory) = (get_key(&signature), signature.epoch, context.local.get_inventory());
-        let is_needed = epoch < context.local.get_epoch_count()
-            && signature.commitment.validator_height < context.local.get_next_height()
+        let (key, epoch, inventory) = (get_key(&signature), signature.epoch, node.local.get_inventory());
+        let is_needed = epoch < node.local.get_epoch_count()
+            && signature.commitment.validator_height < node.local.get_next_height()
             && !inventory.get_validator_manifest_epochs().contains(&epoch)
             && !self.recent.contains_key(&key);
         let peer_check_count = self.checking.range((source, (0, 0))..=(source, (u64::MAX, u16::MAX))).count();
@@ -68,16 +73,19 @@ impl SignatureGossip {
             && peer_check_count < MAX_CHECKS_PER_PEER;
         if is_needed
             && has_capacity
-            && context.peers.get(source).is_some()
+            && fetcher.peers.get(source).is_some()
             && self.checking.insert((source, key))
         {
-            run_job(context, ManifestJob::CheckSignature { source, signature });
+            run_job(actions, ManifestJob::CheckSignature { source, signature });
         }
     }
 
     pub(super) fn handle_checked(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         source: ConnectionId,
         signature: ManifestSignature,
         result: Result<bool, JobError>,
@@ -86,42 +94,44 @@ impl SignatureGossip {
         self.checking.remove(&(source, key));
         match result {
             Ok(true) => {
-                let is_new = self.recent.insert(key, context.get_time() + DUPLICATE_LIFETIME).is_none();
+                let is_new = self.recent.insert(key, node.get_time() + DUPLICATE_LIFETIME).is_none();
                 if is_new && self.recent.len() <= MAX_RECENT_COUNT {
-                    send_signature(context, &signature, Some(source));
+                    send_signature(fetcher, actions, &signature, Some(source));
                 }
             }
             Ok(false) => {}
-            Err(error) => _ = context.handle_job_error(source, error),
+            Err(error) => _ = fetcher.handle_job_error(node, peering, actions, source, error),
         }
     }
 
     /// The order is random, so that a slow receiver drops other signatures at each resend.
     pub(super) fn send_own_signatures(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         mut signatures: Vec<ManifestSignature>,
     ) {
-        signatures.shuffle(&mut context.rng);
+        signatures.shuffle(&mut fetcher.rng);
         self.queued_signatures.extend(signatures);
         self.queued_signatures.truncate(MAX_QUEUED_COUNT);
-        self.send_due_batch(context);
+        self.send_due_batch(node, fetcher, actions);
     }
 
-    fn send_due_batch(&mut self, context: &mut Context) {
-        if !self.queued_signatures.is_empty() && context.get_time() >= self.next_batch_at {
-            self.next_batch_at = context.get_time() + BATCH_INTERVAL;
+    fn send_due_batch(&mut self, node: &NodeState, fetcher: &mut Fetcher, actions: &mut Actions) {
+        if !self.queued_signatures.is_empty() && node.get_time() >= self.next_batch_at {
+            self.next_batch_at = node.get_time() + BATCH_INTERVAL;
             let batch =
                 self.queued_signatures.drain(..self.queued_signatures.len().min(BATCH_SIGNATURE_COUNT));
-            batch.for_each(|signature| send_signature(context, &signature, None));
+            batch.for_each(|signature| send_signature(fetcher, actions, &signature, None));
         }
     }
 
-    pub(super) fn poll(&mut self, context: &mut Context) {
-        let now = context.get_time();
+    pub(super) fn poll(&mut self, node: &NodeState, fetcher: &mut Fetcher, actions: &mut Actions) {
+        let now = node.get_time();
         self.recent.retain(|_, expires_at| now < *expires_at);
-        self.send_due_batch(context);
-        let drafts = &context.local.get_inventory().draft_epochs;
+        self.send_due_batch(node, fetcher, actions);
+        let drafts = &node.local.get_inventory().draft_epochs;
         if drafts.is_empty() {
             self.resend_interval = MIN_RESEND_INTERVAL;
             self.resend_at = now + MIN_RESEND_INTERVAL;
@@ -134,9 +144,9 @@ impl SignatureGossip {
             let mut resent_epochs = Vec::from_iter(in_turn.take(DRAFTS_PER_RESEND));
             self.next_draft_epoch = resent_epochs.last().map_or(0, |epoch| epoch + 1);
             // The first draft can fill the checks of a slow receiver, and may never reach a quorum.
-            resent_epochs.shuffle(&mut context.rng);
+            resent_epochs.shuffle(&mut fetcher.rng);
             for epoch in resent_epochs {
-                run_job(context, ManifestJob::LoadSignatures(epoch));
+                run_job(actions, ManifestJob::LoadSignatures(epoch));
             }
         }
     }
@@ -147,13 +157,18 @@ fn get_key(signature: &ManifestSignature) -> SignatureKey {
 }
 
 /// Sends to random peers, other than `source`, that do not claim the manifest.
-fn send_signature(context: &mut Context, signature: &ManifestSignature, source: Option<ConnectionId>) {
-    let receivers = (context.peers.iter())
+fn send_signature(
+    fetcher: &mut Fetcher,
+    actions: &mut Actions,
+    signature: &ManifestSignature,
+    source: Option<ConnectionId>,
+) {
+    let receivers = (fetcher.peers.iter())
         .filter(|(connection, peer)| {
             Some(*connection) != source && !peer.announcement.manifest_epochs.contains(&signature.epoch)
         })
         .map(|(connection, _)| connection);
-    for connection in receivers.sample(&mut context.rng, FANOUT) {
-        context.actions.send_control(connection, Control::Signature(Box::new(signature.clone())));
+    for connection in receivers.sample(&mut fetcher.rng, FANOUT) {
+        actions.send_control(connection, Control::Signature(Box::new(signature.clone())));
     }
 }

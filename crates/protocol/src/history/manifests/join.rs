@@ -17,7 +17,10 @@ use super::stall::StallWatch;
 use super::sync::{find_offered_manifests, request_manifests};
 use crate::fetch::Requester;
 use crate::history::slices::{SliceKeeper, are_ids_scarce, has_draw_left};
-use crate::state::context::Context;
+use crate::peers::Peering;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
+use crate::wire::event::Actions;
 use crate::wire::ids::RequestId;
 
 /// How long a joiner that knows few distinct ids waits for discovery to find more.
@@ -88,31 +91,28 @@ impl SliceJoin {
     }
 
     /// The verified droplets of the slices that are not stored yet.
-    pub(crate) fn count_unstored_bytes(&self, context: &Context) -> u64 {
-        self.copier.count_unstored_bytes(context)
+    pub(crate) fn count_unstored_bytes(&self, node: &NodeState) -> u64 {
+        self.copier.count_unstored_bytes(node)
     }
 
     /// Whether the node copies slices, may be about to, or just has. It then needs few addresses.
-    pub(crate) fn is_discovery_limited(&self, context: &Context) -> bool {
-        let is_new = !context.config.is_full_rebuild
-            && context.local.get_tip().is_none()
-            && self.is_discovering(context);
+    pub(crate) fn is_discovery_limited(&self, node: &NodeState) -> bool {
+        let is_new =
+            !node.config.is_full_rebuild && node.local.get_tip().is_none() && self.is_discovering(node);
         self.counting_since.is_none()
-            && (is_new
-                || !self.deferred_epochs.is_empty()
-                || context.get_time() < self.discovery_limited_until)
+            && (is_new || !self.deferred_epochs.is_empty() || node.get_time() < self.discovery_limited_until)
     }
 
     /// Whether peers' claims must not change the node's slice id. A liar could else keep joiners from an id.
-    pub(crate) fn owns_slice_id(&self, context: &Context) -> bool {
-        let has_manifests = !context.local.get_inventory().manifest_epochs.is_empty();
-        !context.config.is_full_rebuild
+    pub(crate) fn owns_slice_id(&self, node: &NodeState) -> bool {
+        let has_manifests = !node.local.get_inventory().manifest_epochs.is_empty();
+        !node.config.is_full_rebuild
             && self.counting_since.is_none()
-            && (has_manifests || self.is_discovering(context) || !self.deferred_epochs.is_empty())
+            && (has_manifests || self.is_discovering(node) || !self.deferred_epochs.is_empty())
     }
 
-    pub(crate) fn handle_announcement(&mut self, context: &Context) {
-        self.first_announcement_at.get_or_insert(context.get_time());
+    pub(crate) fn handle_announcement(&mut self, node: &NodeState) {
+        self.first_announcement_at.get_or_insert(node.get_time());
         self.is_review_due = self.attempt.is_some();
     }
 
@@ -120,112 +120,143 @@ impl SliceJoin {
         self.attempt.iter_mut().for_each(|attempt| attempt.watch.handle_response(now, id));
     }
 
-    pub(super) fn record_manifest(&mut self, context: &Context) {
-        self.manifest_wait_since = Some(context.get_time());
+    pub(super) fn record_manifest(&mut self, node: &NodeState) {
+        self.manifest_wait_since = Some(node.get_time());
     }
 
-    pub(super) fn poll(&mut self, context: &mut Context, slices: &mut SliceKeeper) {
+    pub(super) fn poll(
+        &mut self,
+        node: &mut NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+        slices: &mut SliceKeeper,
+    ) {
         if self.is_review_due {
-            self.review(context, slices);
+            self.review(node, peering, fetcher, actions, slices);
         }
-        if context.take_poll(Requester::Manifests) {
-            request_manifests(context);
-            if !context.config.join.is_dry_run && !slices.is_id_changing() {
-                self.copier.poll(context);
+        if fetcher.take_poll(node, Requester::Manifests) {
+            request_manifests(node, fetcher, actions);
+            if !node.config.join.is_dry_run && !slices.is_id_changing() {
+                self.copier.poll(node, fetcher, actions);
             }
         }
     }
 
-    pub(super) fn review(&mut self, context: &mut Context, slices: &mut SliceKeeper) {
+    pub(super) fn review(
+        &mut self,
+        node: &mut NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+        slices: &mut SliceKeeper,
+    ) {
         (self.is_review_due, self.copier.is_store_deferred) = (false, false);
-        let missing = find_copyable_epochs(context);
-        self.certified_epochs =
-            missing.intersection(&context.local.get_inventory().manifest_epochs).collect();
-        self.review_slice_id(context, slices);
-        let awaited_manifests = self.find_awaited_manifests(context, &missing);
+        let missing = find_copyable_epochs(node);
+        self.certified_epochs = missing.intersection(&node.local.get_inventory().manifest_epochs).collect();
+        self.review_slice_id(node, peering, fetcher, actions, slices);
+        let awaited_manifests = self.find_awaited_manifests(node, fetcher, &missing);
         self.deferred_epochs = if self.counting_since.is_some() {
             self.certified_epochs.clone()
         } else {
-            let offered = find_offered_slices(context, &self.certified_epochs);
-            self.copier.select_epochs(context, &self.certified_epochs, &offered);
-            self.review_attempt(context, slices, &(&self.certified_epochs | &awaited_manifests), offered)
+            let offered = find_offered_slices(node, fetcher, &self.certified_epochs);
+            self.copier.select_epochs(node, fetcher, actions, &self.certified_epochs, &offered);
+            self.review_attempt(
+                node,
+                peering,
+                fetcher,
+                actions,
+                slices,
+                &(&self.certified_epochs | &awaited_manifests),
+                offered,
+            )
         };
         self.deferred_epochs.extend(awaited_manifests);
         let rebuilt_epochs = subtract_epochs(&missing, &self.deferred_epochs);
-        if !is_rebuild_cheap(context, &rebuilt_epochs) {
+        if !is_rebuild_cheap(node, &rebuilt_epochs) {
             if !self.has_failed() {
                 self.cause = JoinCause::NoManifests;
             }
             // All joiners would else rebuild at once. A node that has joined before restores its own slices.
-            let awaits_key = context.local.get_inventory().statements.is_awaiting_key()
-                && !context.config.is_full_rebuild
-                && (context.is_provisional() || !context.local.has_slice(0));
+            let awaits_key = node.local.get_inventory().statements.is_awaiting_key()
+                && !node.config.is_full_rebuild
+                && (node.is_provisional() || !node.local.has_slice(0));
             if awaits_key {
                 self.cause = JoinCause::DisabledKeys;
             }
-            if awaits_key || context.config.join.requires_copy {
+            if awaits_key || node.config.join.requires_copy {
                 self.deferred_epochs = missing;
             }
         }
         if self.has_headers && self.deferred_epochs.is_empty() {
-            slices.keep_id(context);
+            slices.keep_id(node);
         }
         if !self.copier.is_storing() {
-            slices.poll_id_change(context);
+            slices.poll_id_change(node, peering, fetcher, actions);
         }
     }
 
     /// Replaces the node's uniform id by an unheld one if the network has few. Copies would add no distinct slice, so
     /// that each departure would take one away. False claims can only make the node keep the uniform id, or avoid a
     /// minority of the ids.
-    fn review_slice_id(&mut self, context: &mut Context, slices: &mut SliceKeeper) {
+    fn review_slice_id(
+        &mut self,
+        node: &mut NodeState,
+        peering: &mut Peering,
+        fetcher: &Fetcher,
+        actions: &mut Actions,
+        slices: &mut SliceKeeper,
+    ) {
         if self.has_counted_ids || self.certified_epochs.is_empty() || slices.is_slice_fixed() {
             return self.counting_since = None;
         }
-        let is_archived = !find_archived_epochs(context, &self.certified_epochs).is_empty();
-        if (is_archived || !context.config.join.requires_copy)
-            && are_ids_scarce(&context.config.coding, context.peering.estimate_live_slice_count())
+        let is_archived = !find_archived_epochs(node, &self.certified_epochs).is_empty();
+        if (is_archived || !node.config.join.requires_copy)
+            && are_ids_scarce(&node.config.coding, peering.estimate_live_slice_count())
         {
-            let counting_since = *self.counting_since.get_or_insert(context.get_time());
-            if !has_timed_out(context, counting_since, ID_COUNT_TIMEOUT) {
-                if !context.peering.has_finished_discovery() {
+            let counting_since = *self.counting_since.get_or_insert(node.get_time());
+            if !has_timed_out(node, fetcher, counting_since, ID_COUNT_TIMEOUT) {
+                if !peering.has_finished_discovery() {
                     return;
                 }
                 // Only a dial shows that the owner of a record has left. The rebuild that follows needs these peers.
-                if context.peering.has_undialed_addresses(context.now) {
-                    return context.peering.dial_untried_addresses(context.now, &mut context.actions);
+                if peering.has_undialed_addresses(node.now) {
+                    return peering.dial_untried_addresses(node.now, actions);
                 }
             }
-            let holders =
-                context.peering.iter_known_holders(context.now).filter(|holder| holder.failure_count == 0);
+            let holders = peering.iter_known_holders(node.now).filter(|holder| holder.failure_count == 0);
             let known_slices = BTreeSet::from_iter(holders.map(|holder| holder.slice));
-            slices.draw_unheld_id(context, &known_slices);
+            slices.draw_unheld_id(node, peering, &known_slices);
             self.has_unheld_id = true;
         } else {
-            slices.make_id_provisional(context);
+            slices.make_id_provisional(node);
         }
         (self.has_counted_ids, self.counting_since) = (true, None);
     }
 
-    fn is_discovering(&self, context: &Context) -> bool {
-        self.first_announcement_at
-            .is_none_or(|announced_at| context.get_time() < announced_at + DISCOVERY_TIME)
+    fn is_discovering(&self, node: &NodeState) -> bool {
+        self.first_announcement_at.is_none_or(|announced_at| node.get_time() < announced_at + DISCOVERY_TIME)
     }
 
     /// The epochs of `missing` whose manifest may still arrive.
-    fn find_awaited_manifests(&mut self, context: &Context, missing: &RangeSet<u64>) -> RangeSet<u64> {
-        if missing.is_empty() || self.is_discovering(context) {
+    fn find_awaited_manifests(
+        &mut self,
+        node: &NodeState,
+        fetcher: &Fetcher,
+        missing: &RangeSet<u64>,
+    ) -> RangeSet<u64> {
+        if missing.is_empty() || self.is_discovering(node) {
             self.manifest_wait_since = None;
             return missing.clone();
         }
-        let waiting_since = *self.manifest_wait_since.get_or_insert(context.get_time());
-        let mut epochs = find_archived_epochs(context, missing);
-        if !has_timed_out(context, waiting_since, COMMON_MANIFEST_TIMEOUT) {
-            let attested_epochs = context.local.get_inventory().statements.get_attested(Topic::Manifest);
-            epochs.extend(attested_epochs.union(&find_common_manifests(context)));
+        let waiting_since = *self.manifest_wait_since.get_or_insert(node.get_time());
+        let mut epochs = find_archived_epochs(node, missing);
+        if !has_timed_out(node, fetcher, waiting_since, COMMON_MANIFEST_TIMEOUT) {
+            let attested_epochs = node.local.get_inventory().statements.get_attested(Topic::Manifest);
+            epochs.extend(attested_epochs.union(&find_common_manifests(fetcher)));
         }
-        if !has_timed_out(context, waiting_since, MANIFEST_TIMEOUT) {
-            epochs.extend(find_offered_manifests(context));
+        if !has_timed_out(node, fetcher, waiting_since, MANIFEST_TIMEOUT) {
+            epochs.extend(find_offered_manifests(node, fetcher));
         }
         subtract_epochs(&(missing & &epochs), &self.certified_epochs)
     }
@@ -237,7 +268,10 @@ impl SliceJoin {
     /// Returns the certified epochs to defer. `needed` also has those whose manifest is awaited.
     fn review_attempt(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         slices: &mut SliceKeeper,
         needed: &RangeSet<u64>,
         offered: RangeSet<u64>,
@@ -246,36 +280,44 @@ impl SliceJoin {
             self.attempt = None;
             return RangeSet::new();
         }
-        let (now, droplet_count) = (context.get_time(), self.copier.droplet_count);
+        let (now, droplet_count) = (node.get_time(), self.copier.droplet_count);
         self.discovery_limited_until = now + LIMITED_DISCOVERY_TIME;
-        let can_redraw = context.is_provisional() && !is_rebuild_cheap(context, needed);
-        let local = &context.local;
+        let can_redraw = node.is_provisional() && !is_rebuild_cheap(node, needed);
+        let local = &node.local;
         // A slice of a raw epoch is encoded again at no cost.
         let discarded = subtract_epochs(&local.get_inventory().slice_epochs, local.get_complete_raw_epochs());
-        let discarded_bytes = if can_redraw { context.count_slice_bytes(&discarded) } else { 0 };
+        let discarded_bytes = if can_redraw { node.count_slice_bytes(&discarded) } else { 0 };
         let attempt = self.attempt.get_or_insert_with(|| Attempt::new(now, droplet_count));
         if self.certified_epochs.is_empty() {
             // The holders are not at fault while the node waits for manifests.
             attempt.watch = StallWatch::new(now, droplet_count);
         }
-        let archived_epochs = find_archived_epochs(context, needed);
+        let archived_epochs = find_archived_epochs(node, needed);
         let mut grace_time = Duration::from_secs(discarded_bytes / DISCARD_BYTES_PER_S);
         if !(&archived_epochs & &offered).is_empty() {
             grace_time += ARCHIVE_GRACE_TIME;
         }
-        attempt.review(context, (needed, &find_offered_slices(context, needed)), droplet_count, grace_time);
+        attempt.review(
+            node,
+            peering,
+            fetcher,
+            actions,
+            (needed, &find_offered_slices(node, fetcher, needed)),
+            droplet_count,
+            grace_time,
+        );
         // Routers keep an undialable node from half of the holders, and it counts toward no id's durability. So it may
         // leave a slow id too, until it has stored a slice.
         let prefers_redraw = can_redraw
-            && has_draw_left(context)
+            && has_draw_left(node)
             && discarded.is_empty()
             && archived_epochs.is_empty()
             && !self.copier.is_storing()
-            && !context.peering.is_node_dialable()
-            && are_holders_slow(context, needed);
+            && !peering.is_node_dialable()
+            && are_holders_slow(node, fetcher, needed);
         self.copier.is_store_deferred = prefers_redraw;
         if prefers_redraw && attempt.search_count == 1 && !slices.is_id_changing() {
-            slices.redraw_id(context);
+            slices.redraw_id(node);
         }
         if !attempt.has_failed || slices.is_id_changing() {
             if !offered.is_empty() {
@@ -286,30 +328,30 @@ impl SliceJoin {
         if let Some(epochs) = archived_epochs.last() {
             // The first search may end before the archive is found.
             if attempt.search_count > 1 {
-                self.await_audit(context, epochs.end - 1);
+                self.await_audit(node, epochs.end - 1);
             }
             return self.certified_epochs.clone();
         }
-        if !can_redraw || context.config.join.requires_copy && !has_draw_left(context) {
+        if !can_redraw || node.config.join.requires_copy && !has_draw_left(node) {
             self.cause = if self.has_unheld_id { JoinCause::ScarceIds } else { JoinCause::HoldersFailed };
             return RangeSet::new();
         }
-        match find_unsaved_epochs(context, &discarded).last() {
-            Some(epochs) => self.await_audit(context, epochs.end - 1),
+        match find_unsaved_epochs(node, &discarded).last() {
+            Some(epochs) => self.await_audit(node, epochs.end - 1),
             None => {
-                slices.redraw_id(context);
+                slices.redraw_id(node);
                 self.attempt = None;
             }
         }
         self.certified_epochs.clone()
     }
 
-    fn await_audit(&mut self, context: &Context, epoch: u64) {
+    fn await_audit(&mut self, node: &NodeState, epoch: u64) {
         self.cause = JoinCause::NotSaved;
-        if context.get_time() >= self.next_audit_at {
+        if node.get_time() >= self.next_audit_at {
             self.audit_delay =
-                (2 * self.audit_delay).min(context.config.coverage.audit_interval).max(MIN_AUDIT_DELAY);
-            (self.audit_request, self.next_audit_at) = (Some(epoch), context.get_time() + self.audit_delay);
+                (2 * self.audit_delay).min(node.config.coverage.audit_interval).max(MIN_AUDIT_DELAY);
+            (self.audit_request, self.next_audit_at) = (Some(epoch), node.get_time() + self.audit_delay);
         }
     }
 
@@ -324,28 +366,25 @@ fn subtract_epochs(epochs: &RangeSet<u64>, excluded: &RangeSet<u64>) -> RangeSet
 }
 
 /// Those of `epochs` that no challenge or audit of this node has found saved. Neither counts the node itself.
-fn find_unsaved_epochs(context: &Context, epochs: &RangeSet<u64>) -> RangeSet<u64> {
-    subtract_epochs(epochs, &(&context.local.get_inventory().saved_epochs | &context.proofs.estimated_epochs))
+fn find_unsaved_epochs(node: &NodeState, epochs: &RangeSet<u64>) -> RangeSet<u64> {
+    subtract_epochs(epochs, &(&node.local.get_inventory().saved_epochs | &node.proofs.estimated_epochs))
 }
 
 /// Those of `epochs` that only an archive may have. The node waits for it, since a rebuild could not succeed.
-fn find_archived_epochs(context: &Context, epochs: &RangeSet<u64>) -> RangeSet<u64> {
-    find_unsaved_epochs(
-        context,
-        &(epochs & context.local.get_inventory().statements.get_attested(Topic::Archived)),
-    )
+fn find_archived_epochs(node: &NodeState, epochs: &RangeSet<u64>) -> RangeSet<u64> {
+    find_unsaved_epochs(node, &(epochs & node.local.get_inventory().statements.get_attested(Topic::Archived)))
 }
 
 /// Whether a rebuild of `epochs` downloads no more than a copy of a whole slice.
-fn is_rebuild_cheap(context: &Context, epochs: &RangeSet<u64>) -> bool {
-    let sealed_bytes = context.local.get_bytes_before(context.local.get_epoch_count());
-    context.local.count_body_bytes(epochs) <= context.config.get_slice_bytes(sealed_bytes)
+fn is_rebuild_cheap(node: &NodeState, epochs: &RangeSet<u64>) -> bool {
+    let sealed_bytes = node.local.get_bytes_before(node.local.get_epoch_count());
+    node.local.count_body_bytes(epochs) <= node.config.get_slice_bytes(sealed_bytes)
 }
 
 /// The prefix of epochs whose manifests most outbound peers claim. Suspects count, since a slow link makes every peer one.
-fn find_common_manifests(context: &Context) -> RangeSet<u64> {
+fn find_common_manifests(fetcher: &Fetcher) -> RangeSet<u64> {
     let outbound =
-        context.peers.iter().filter(|(_, peer)| peer.info.is_outbound && peer.announcement.tip.is_some());
+        fetcher.peers.iter().filter(|(_, peer)| peer.info.is_outbound && peer.announcement.tip.is_some());
     let get_prefix_end = |epochs: &RangeSet<u64>| epochs.get(&0).map_or(0, |epochs| epochs.end);
     let mut ends = Vec::from_iter(outbound.map(|(_, peer)| {
         get_prefix_end(&peer.announcement.manifest_epochs).max(
@@ -360,30 +399,30 @@ fn find_common_manifests(context: &Context) -> RangeSet<u64> {
 
 /// The missing slices that the node may copy. An epoch with raw bodies is completed and encoded instead,
 /// since the network may depend on those bodies.
-fn find_copyable_epochs(context: &Context) -> RangeSet<u64> {
-    let local = &context.local;
+fn find_copyable_epochs(node: &NodeState) -> RangeSet<u64> {
+    let local = &node.local;
     let mut epochs: RangeSet<u64> = local.get_missing_slices().into_iter().collect();
     local.get_raw_epochs().iter().for_each(|raw| epochs.remove(raw.clone()));
-    if context.config.is_full_rebuild {
+    if node.config.is_full_rebuild {
         return epochs.intersection(&local.get_inventory().verified_epochs).collect();
     }
     epochs
 }
 
 /// The epochs of `epochs` for which a connected peer claims the node's slice.
-fn find_offered_slices(context: &Context, epochs: &RangeSet<u64>) -> RangeSet<u64> {
+fn find_offered_slices(node: &NodeState, fetcher: &Fetcher, epochs: &RangeSet<u64>) -> RangeSet<u64> {
     if epochs.is_empty() {
         return RangeSet::new();
     }
-    (context.peers.iter())
-        .flat_map(|(_, peer)| epochs.intersection(peer.announcement.get_offered_epochs(context.slice)))
+    (fetcher.peers.iter())
+        .flat_map(|(_, peer)| epochs.intersection(peer.announcement.get_offered_epochs(node.slice)))
         .collect()
 }
 
-fn has_timed_out(context: &Context, started_at: Duration, timeout: Duration) -> bool {
-    let coding = &context.config.coding;
-    let latency_s = context.peers.typical.get_latency_s(coding.epoch_bytes / u64::from(coding.symbol_count));
+fn has_timed_out(node: &NodeState, fetcher: &Fetcher, started_at: Duration, timeout: Duration) -> bool {
+    let coding = &node.config.coding;
+    let latency_s = fetcher.peers.typical.get_latency_s(coding.epoch_bytes / u64::from(coding.symbol_count));
     let extension_s =
         (TIMEOUT_LATENCY_FACTOR * latency_s).min(TIMEOUT_LATENCY_FACTOR * timeout.as_secs_f64());
-    context.get_time() > started_at + timeout + Duration::from_secs_f64(extension_s)
+    node.get_time() > started_at + timeout + Duration::from_secs_f64(extension_s)
 }

@@ -20,7 +20,10 @@ pub(crate) use self::join::{JoinCause, SliceJoin};
 use self::statements::StatementSync;
 use super::slices::SliceKeeper;
 use crate::fetch::{PendingRequest, Requester};
-use crate::state::context::Context;
+use crate::peers::Peering;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
+use crate::wire::event::Actions;
 use crate::wire::ids::ConnectionId;
 use crate::wire::job::Job;
 use crate::wire::manifest_job::{CopyId, ManifestJob, ManifestOutcome};
@@ -39,25 +42,27 @@ pub(crate) struct Manifests {
 impl Manifests {
     pub(crate) fn handle_response(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         pending: &PendingRequest,
         payload: Buffer,
     ) {
-        self.join.handle_response(context.get_time(), pending.id);
+        self.join.handle_response(node.get_time(), pending.id);
         let source = pending.connection;
         let job = match pending.request {
             Request::Statement(ref request) => {
                 let job = KeyJob::StoreStatement { source, request: request.clone(), payload };
-                return context.start_verification(pending, Job::Key(job));
+                return fetcher.start_verification(actions, pending, Job::Key(job));
             }
             Request::SliceHashes { epoch }
-                if !context.local.get_inventory().manifest_epochs.contains(&epoch) =>
+                if !node.local.get_inventory().manifest_epochs.contains(&epoch) =>
             {
                 let job = KeyJob::StoreSliceHashes { source, epoch, payload };
-                return context.start_verification(pending, Job::Key(job));
+                return fetcher.start_verification(actions, pending, Job::Key(job));
             }
             Request::Manifest { epoch }
-                if !context.local.get_inventory().get_validator_manifest_epochs().contains(&epoch) =>
+                if !node.local.get_inventory().get_validator_manifest_epochs().contains(&epoch) =>
             {
                 ManifestJob::StoreManifest { source, epoch, payload }
             }
@@ -70,12 +75,15 @@ impl Manifests {
             }
             _ => return,
         };
-        context.start_verification(pending, Job::Manifest(job));
+        fetcher.start_verification(actions, pending, Job::Manifest(job));
     }
 
     pub(crate) fn handle_outcome(
         &mut self,
-        context: &mut Context,
+        node: &mut NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         slices: &mut SliceKeeper,
         outcome: ManifestOutcome,
     ) {
@@ -83,69 +91,104 @@ impl Manifests {
         match outcome {
             // The peer may be ahead of this node, or may name a height that will never exist.
             ManifestOutcome::ManifestStored { source, epoch, result: Ok(false) } => {
-                discard_response(context, source, &Request::Manifest { epoch })
+                discard_response(node, fetcher, source, &Request::Manifest { epoch })
             }
             ManifestOutcome::ManifestStored { source, epoch, result } => {
                 let request = Request::Manifest { epoch };
-                if context.end_verification((Requester::Manifests, source), &request, result).is_some() {
-                    self.join.record_manifest(context);
+                if fetcher
+                    .end_verification(
+                        node,
+                        peering,
+                        actions,
+                        (Requester::Manifests, source),
+                        &request,
+                        result,
+                    )
+                    .is_some()
+                {
+                    self.join.record_manifest(node);
                 }
             }
             ManifestOutcome::SignatureChecked { source, signature, result } => {
-                self.gossip.handle_checked(context, source, signature, result)
+                self.gossip.handle_checked(node, peering, fetcher, actions, source, signature, result)
             }
             ManifestOutcome::SignaturesLoaded(signatures) => {
-                self.gossip.send_own_signatures(context, signatures)
+                self.gossip.send_own_signatures(node, fetcher, actions, signatures)
             }
             ManifestOutcome::CopyOpened { source, copy, result } => {
-                copier.handle_opened(context, source, copy, result)
+                copier.handle_opened(node, peering, fetcher, actions, source, copy, result)
             }
             ManifestOutcome::DropletCopied { source, epoch, droplet, result } => {
-                copier.handle_copied(context, source, epoch, droplet, result)
+                copier.handle_copied(node, peering, fetcher, actions, source, epoch, droplet, result)
             }
             ManifestOutcome::SliceSet(result) => {
-                let slice = context.slice;
-                slices.handle_id_changed(context, result);
-                self.join.handle_id_changed(context.slice != slice)
+                let slice = node.slice;
+                slices.handle_id_changed(node, peering, fetcher, result);
+                self.join.handle_id_changed(node.slice != slice)
             }
-            ManifestOutcome::CopyStored { copy, result } => copier.handle_stored(context, copy, result),
+            ManifestOutcome::CopyStored { copy, result } => copier.handle_stored(node, fetcher, copy, result),
         }
     }
 
-    pub(crate) fn handle_key_outcome(&mut self, context: &mut Context, outcome: KeyOutcome) {
+    pub(crate) fn handle_key_outcome(
+        &mut self,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+        outcome: KeyOutcome,
+    ) {
         match outcome {
             KeyOutcome::Stored { source, request, result: Ok(false) } => {
-                discard_response(context, source, &request)
+                discard_response(node, fetcher, source, &request)
             }
             KeyOutcome::Stored { source, request, result } => {
-                if context.end_verification((get_requester(&request), source), &request, result).is_some() {
-                    self.join.record_manifest(context);
+                if fetcher
+                    .end_verification(
+                        node,
+                        peering,
+                        actions,
+                        (get_requester(&request), source),
+                        &request,
+                        result,
+                    )
+                    .is_some()
+                {
+                    self.join.record_manifest(node);
                 }
             }
             KeyOutcome::ManifestChecked { epoch, slice, result } => {
-                self.checker.handle_checked(context, CopyId { epoch, slice }, result)
+                self.checker.handle_checked(node, peering, fetcher, actions, CopyId { epoch, slice }, result)
             }
         }
     }
 
     /// `is_review_due` is set at each tick, and when the chain or the inventory has changed.
-    pub(crate) fn poll(&mut self, context: &mut Context, slices: &mut SliceKeeper, is_review_due: bool) {
-        self.statements.poll(context);
+    pub(crate) fn poll(
+        &mut self,
+        node: &mut NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+        slices: &mut SliceKeeper,
+        is_review_due: bool,
+    ) {
+        self.statements.poll(node, fetcher, actions);
         if is_review_due {
-            self.gossip.poll(context);
-            self.join.review(context, slices);
+            self.gossip.poll(node, fetcher, actions);
+            self.join.review(node, peering, fetcher, actions, slices);
         }
-        self.join.poll(context, slices);
+        self.join.poll(node, peering, fetcher, actions, slices);
     }
 }
 
-fn run_job(context: &mut Context, job: ManifestJob) {
-    context.actions.run_job(Job::Manifest(job));
+fn run_job(actions: &mut Actions, job: ManifestJob) {
+    actions.run_job(Job::Manifest(job));
 }
 
 /// Ends the verification of a response that is of no use, and no lie.
-fn discard_response(context: &mut Context, source: ConnectionId, request: &Request) {
-    let Context { now, peers, requests, .. } = context;
+fn discard_response(node: &NodeState, fetcher: &mut Fetcher, source: ConnectionId, request: &Request) {
+    let (now, Fetcher { peers, requests, .. }) = (node.now, fetcher);
     requests.end_verification(peers, (get_requester(request), source), request);
     peers.get_mut(source).into_iter().for_each(|peer| peer.record_failure(now.monotonic));
 }

@@ -11,7 +11,9 @@ use cistern_code::DropletId;
 use rand::RngExt;
 
 use crate::fetch::{Need, Priority, Requester};
-use crate::state::context::Context;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
+use crate::wire::event::Actions;
 use crate::wire::ids::RequestId;
 use crate::wire::message::Request;
 
@@ -68,15 +70,22 @@ impl StallWatch {
     }
 
     /// Takes the number of droplets verified so far, and returns whether the copy has stalled for `grace_time`.
-    pub(super) fn update(&mut self, context: &mut Context, droplet_count: u64, grace_time: Duration) -> bool {
-        let now = context.get_time();
+    pub(super) fn update(
+        &mut self,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+        droplet_count: u64,
+        grace_time: Duration,
+    ) -> bool {
+        let now = node.get_time();
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         let new_count = droplet_count - std::mem::replace(&mut self.droplet_count, droplet_count);
         let allowance = self.measurement.map_or(MIN_DROPLET_ALLOWANCE, |(allowance, _)| allowance);
         let stall_lag = allowance * MAX_LAG_DROPLET_COUNT + grace_time;
-        self.lag += elapsed / if context.peers.are_loaded() { LOADED_TIME_DIVISOR } else { 1 };
+        self.lag += elapsed / if fetcher.peers.are_loaded() { LOADED_TIME_DIVISOR } else { 1 };
         self.lag = self.lag.saturating_sub(allowance * new_count as u32).min(stall_lag + MIN_STALL_LAG);
-        if context.peers.iter().next().is_none() || context.get_local_error(now).is_some() {
+        if fetcher.peers.iter().next().is_none() || fetcher.get_local_error(now).is_some() {
             self.lag = Duration::ZERO;
         }
         if self.lag.is_zero() {
@@ -90,21 +99,21 @@ impl StallWatch {
         // A liar can prolong a control, so its result expires.
         self.measurement.take_if(|(_, ended_at)| now > *ended_at + 2 * stall_lag);
         if self.lag >= allowance * MAX_LAG_DROPLET_COUNT && !is_measured {
-            self.poll_controls(context);
+            self.poll_controls(node, fetcher, actions);
         }
         false
     }
 
-    fn poll_controls(&mut self, context: &mut Context) {
-        let now = context.get_time();
+    fn poll_controls(&mut self, node: &NodeState, fetcher: &mut Fetcher, actions: &mut Actions) {
+        let now = node.get_time();
         self.refused_count +=
-            self.controls.extract_if(.., |id, _| context.requests.get(*id).is_none()).count();
+            self.controls.extract_if(.., |id, _| fetcher.requests.get(*id).is_none()).count();
         // The delay doubles, so that the controls do not fill a slow link.
         let delay = MIN_DROPLET_ALLOWANCE * (1 << self.controls.len().min(8));
         if self.controls.values().any(|&started_at| now < started_at + delay) {
             return;
         }
-        let Context { peers, local, rng, config, slice, .. } = context;
+        let (NodeState { local, config, slice, .. }, Fetcher { peers, rng, .. }) = (node, &mut *fetcher);
         let sources = peers
             .iter()
             .filter(|(_, peer)| peer.announcement.slice != *slice && peer.busy_count == 0)
@@ -125,6 +134,6 @@ impl StallWatch {
         let byte_count = get_droplet_bytes(epoch.body_bytes).max(1);
         let request = Request::DropletRange { epoch: epoch.index, droplet, range: 0..byte_count };
         let need = Need::new(Requester::Manifests, Priority::Urgent, request, byte_count);
-        self.controls.extend(context.get_engine().fetch_from(need, source).map(|id| (id, now)));
+        self.controls.extend(fetcher.get_engine(node, actions).fetch_from(need, source).map(|id| (id, now)));
     }
 }

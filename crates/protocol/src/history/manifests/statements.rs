@@ -6,7 +6,9 @@ use cistern_code::certificates::get_interval;
 use cistern_code::statement::{MAX_STATEMENT_BYTES, PageId, Topic};
 
 use crate::fetch::{Need, Priority, Requester};
-use crate::state::context::Context;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
+use crate::wire::event::Actions;
 use crate::wire::ids::ConnectionId;
 use crate::wire::manifest_keys::{KeyClaims, StatementClaim, StatementRequest};
 use crate::wire::message::Request;
@@ -23,13 +25,14 @@ pub(crate) struct StatementSync {
 impl StatementSync {
     pub(crate) fn handle_claims(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
         connection: ConnectionId,
         mut claims: KeyClaims,
     ) {
-        let Some(peer) = context.peers.get_mut(connection) else { return };
+        let Some(peer) = fetcher.peers.get_mut(connection) else { return };
         // A node keeps one claim for each of its own keys and each topic, which bounds the memory of a connection.
-        let (index, mut seen) = (&context.local.get_inventory().statements, BTreeSet::new());
+        let (index, mut seen) = (&node.local.get_inventory().statements, BTreeSet::new());
         claims
             .statements
             .retain(|claim| index.is_enabled(&claim.key) && seen.insert((claim.key, Some(claim.topic))));
@@ -42,25 +45,24 @@ impl StatementSync {
         self.sources.insert(connection);
     }
 
-    pub(super) fn poll(&mut self, context: &mut Context) {
-        if !context.take_poll(Requester::Statements) {
+    pub(super) fn poll(&mut self, node: &NodeState, fetcher: &mut Fetcher, actions: &mut Actions) {
+        if !fetcher.take_poll(node, Requester::Statements) {
             return;
         }
         let mut requests = BTreeSet::new();
         self.sources.retain(|&connection| {
-            let Some(peer) = context.peers.get(connection) else { return false };
+            let Some(peer) = fetcher.peers.get(connection) else { return false };
             let mut claims =
-                peer.key_claims.statements.iter().filter(|claim| is_ahead(context, claim)).peekable();
+                peer.key_claims.statements.iter().filter(|claim| is_ahead(node, claim)).peekable();
             let is_source = claims.peek().is_some();
-            if peer.can_take_request(context.get_time()) {
-                requests
-                    .extend(claims.flat_map(|claim| iter_requests(context, claim).take(MAX_ACTIVE_COUNT)));
+            if peer.can_take_request(node.get_time()) {
+                requests.extend(claims.flat_map(|claim| iter_requests(node, claim).take(MAX_ACTIVE_COUNT)));
             }
             is_source
         });
         for request in requests {
             let request = Request::Statement(Box::new(request));
-            context.get_engine().fetch_announced(Need::new(
+            fetcher.get_engine(node, actions).fetch_announced(Need::new(
                 Requester::Statements,
                 Priority::Bulk,
                 request,
@@ -70,8 +72,8 @@ impl StatementSync {
     }
 }
 
-fn is_ahead(context: &Context, StatementClaim { key, topic, signed }: &StatementClaim) -> bool {
-    let index = &context.local.get_inventory().statements;
+fn is_ahead(node: &NodeState, StatementClaim { key, topic, signed }: &StatementClaim) -> bool {
+    let index = &node.local.get_inventory().statements;
     index.get_signed(key, *topic).filter(|_| index.is_enabled(key)).is_some_and(|held| {
         let has_other_entry =
             signed.indices.iter().any(|indices| held.indices.gaps(indices).next().is_some());
@@ -80,8 +82,8 @@ fn is_ahead(context: &Context, StatementClaim { key, topic, signed }: &Statement
 }
 
 /// Pages beyond the local chain are left out, so that a stolen key cannot fill the disk.
-fn iter_requests(context: &Context, claim: &StatementClaim) -> impl Iterator<Item = StatementRequest> {
-    let (&StatementClaim { key, topic, .. }, local) = (claim, &context.local);
+fn iter_requests(node: &NodeState, claim: &StatementClaim) -> impl Iterator<Item = StatementRequest> {
+    let (&StatementClaim { key, topic, .. }, local) = (claim, &node.local);
     let next_index = match topic {
         Topic::Manifest | Topic::Archived => local.get_epoch_count(),
         Topic::BundleRoot => get_interval(local.get_next_height()),

@@ -10,25 +10,31 @@ use cistern_code::statement::Topic;
 use rangemap::RangeSet;
 
 use crate::fetch::{Need, Peer, Priority, Requester};
-use crate::state::context::Context;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
+use crate::wire::event::Actions;
 use crate::wire::message::Request;
 
 /// A peer is asked only for this many of the first manifests that it claims. A slice copy then waits for none of them.
 const MAX_ACTIVE_COUNT: usize = 16;
 
-pub(super) fn request_manifests(context: &mut Context) {
-    let inventory = context.local.get_inventory();
-    let missing = find_missing_epochs(context, &inventory.get_validator_manifest_epochs());
-    let attested = &find_missing_epochs(context, &inventory.manifest_epochs)
+pub(super) fn request_manifests(node: &NodeState, fetcher: &mut Fetcher, actions: &mut Actions) {
+    let inventory = node.local.get_inventory();
+    let missing = find_missing_epochs(node, &inventory.get_validator_manifest_epochs());
+    let attested = &find_missing_epochs(node, &inventory.manifest_epochs)
         & inventory.statements.get_attested(Topic::Manifest);
     request_claimed(
-        context,
+        node,
+        fetcher,
+        actions,
         &missing,
         |peer| &peer.announcement.manifest_epochs,
         |epoch| Request::Manifest { epoch },
     );
     request_claimed(
-        context,
+        node,
+        fetcher,
+        actions,
         &attested,
         |peer| &peer.key_claims.manifest_epochs,
         |epoch| Request::SliceHashes { epoch },
@@ -36,28 +42,36 @@ pub(super) fn request_manifests(context: &mut Context) {
 }
 
 fn request_claimed(
-    context: &mut Context,
+    node: &NodeState,
+    fetcher: &mut Fetcher,
+    actions: &mut Actions,
     missing: &RangeSet<u64>,
     get_claims: fn(&Peer) -> &RangeSet<u64>,
     create_request: fn(u64) -> Request,
 ) {
     // The size of a manifest without its signatures.
-    let byte_count = u64::from(context.config.coding.slice_count) * SLICE_HASH_BYTES as u64;
+    let byte_count = u64::from(node.config.coding.slice_count) * SLICE_HASH_BYTES as u64;
     if missing.is_empty() {
         return;
     }
     // The bound applies to each peer, so that false claims of early epochs cannot hide the true ones.
-    let sources = context.peers.iter().filter(|(_, peer)| peer.can_take_request(context.get_time()));
+    let sources = fetcher.peers.iter().filter(|(_, peer)| peer.can_take_request(node.get_time()));
     let epochs = BTreeSet::from_iter(
         sources.flat_map(|(_, peer)| missing.intersection(get_claims(peer)).flatten().take(MAX_ACTIVE_COUNT)),
     );
     for epoch in epochs {
-        request_data(context, create_request(epoch), byte_count);
+        request_data(node, fetcher, actions, create_request(epoch), byte_count);
     }
 }
 
-pub(super) fn request_data(context: &mut Context, request: Request, byte_count: u64) {
-    context.get_engine().fetch_announced(Need::new(
+pub(super) fn request_data(
+    node: &NodeState,
+    fetcher: &mut Fetcher,
+    actions: &mut Actions,
+    request: Request,
+    byte_count: u64,
+) {
+    fetcher.get_engine(node, actions).fetch_announced(Need::new(
         Requester::Manifests,
         Priority::Bulk,
         request,
@@ -68,14 +82,14 @@ pub(super) fn request_data(context: &mut Context, request: Request, byte_count: 
 /// The sealed epochs whose manifest this node lacks and a peer claims.
 ///
 /// The claims of peers that wait for a retry are left out, so that false ones cannot hide the true ones.
-pub(super) fn find_offered_manifests(context: &Context) -> RangeSet<u64> {
-    let inventory = context.local.get_inventory();
-    let missing = find_missing_epochs(context, &inventory.manifest_epochs);
+pub(super) fn find_offered_manifests(node: &NodeState, fetcher: &Fetcher) -> RangeSet<u64> {
+    let inventory = node.local.get_inventory();
+    let missing = find_missing_epochs(node, &inventory.manifest_epochs);
     if missing.is_empty() {
         return missing;
     }
-    let claims = (context.peers.iter().map(|(_, peer)| peer))
-        .filter(|peer| !peer.is_suspect() || peer.is_responsive(context.get_time()))
+    let claims = (fetcher.peers.iter().map(|(_, peer)| peer))
+        .filter(|peer| !peer.is_suspect() || peer.is_responsive(node.get_time()))
         .flat_map(|peer| {
             // Only the claims of this node's own keys are kept.
             let key_claims = Some(&peer.key_claims).filter(|claims| !claims.statements.is_empty());
@@ -87,6 +101,6 @@ pub(super) fn find_offered_manifests(context: &Context) -> RangeSet<u64> {
     claims.filter(|claimed| !claimed.is_empty()).flat_map(|claimed| missing.intersection(claimed)).collect()
 }
 
-fn find_missing_epochs(context: &Context, held_epochs: &RangeSet<u64>) -> RangeSet<u64> {
-    held_epochs.gaps(&(0..context.local.get_epoch_count())).collect()
+fn find_missing_epochs(node: &NodeState, held_epochs: &RangeSet<u64>) -> RangeSet<u64> {
+    held_epochs.gaps(&(0..node.local.get_epoch_count())).collect()
 }

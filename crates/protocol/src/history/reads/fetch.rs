@@ -11,7 +11,10 @@ use super::PeelSession;
 use super::holders::{Holder, HolderTable};
 use super::planner::{PlannedDroplet, ReadPlanner};
 use crate::fetch::{Lateness, Need, PendingRequest, Priority, Requester};
-use crate::state::context::Context;
+use crate::peers::Peering;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
+use crate::wire::event::Actions;
 use crate::wire::ids::{ConnectionId, RequestId};
 use crate::wire::message::Request;
 
@@ -91,18 +94,18 @@ impl SymbolFetch {
         self.attempts.len()
     }
 
-    fn iter_requests<'a>(&self, context: &'a Context) -> impl Iterator<Item = &'a PendingRequest> {
-        self.attempts.iter().filter_map(|attempt| context.requests.get(attempt.request?))
+    fn iter_requests<'a>(&self, fetcher: &'a Fetcher) -> impl Iterator<Item = &'a PendingRequest> {
+        self.attempts.iter().filter_map(|attempt| fetcher.requests.get(attempt.request?))
     }
 
     /// Whether peeling from the known holders does not work, so that the epoch must be rebuilt whole.
-    pub(super) fn has_failed(&self, context: &Context, symbol_bytes: u64) -> bool {
-        let now = context.get_time();
-        let droplet_timeout = context.requests.get_progress_timeout(&context.peers, symbol_bytes);
+    pub(super) fn has_failed(&self, node: &NodeState, fetcher: &Fetcher, symbol_bytes: u64) -> bool {
+        let now = node.get_time();
+        let droplet_timeout = fetcher.requests.get_progress_timeout(&fetcher.peers, symbol_bytes);
         self.unplanned_since.is_some_and(|since| now >= since + NO_PLAN_TIMEOUT)
             || now >= self.progress_at + RECEIVING_TIMEOUT + droplet_timeout
             || now >= self.progress_at + PROGRESS_TIMEOUT
-                && self.iter_requests(context).all(|pending| pending.lateness == Lateness::Overdue)
+                && self.iter_requests(fetcher).all(|pending| pending.lateness == Lateness::Overdue)
     }
 
     pub(super) fn handle_verdict(&mut self, now: Duration, is_correct: bool) {
@@ -124,12 +127,13 @@ impl SymbolFetch {
 
     pub(super) fn cancel_attempts(
         &mut self,
-        context: &mut Context,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         is_obsolete: impl Fn(&PlannedDroplet) -> bool,
     ) {
         let attempts = self.attempts.extract_if(.., |attempt| is_obsolete(&attempt.droplet));
         for id in attempts.filter_map(|attempt| attempt.request) {
-            context.requests.cancel(id, &mut context.actions);
+            fetcher.requests.cancel(id, actions);
         }
     }
 
@@ -137,12 +141,15 @@ impl SymbolFetch {
     /// Returns the bytes requested.
     pub(super) fn request_droplets(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         session: &PeelSession,
         free_bytes: u64,
         max_plan_bytes: u64,
     ) -> u64 {
-        let now = context.get_time();
+        let now = node.get_time();
         if free_bytes < session.map.symbol_bytes {
             // Waiting for memory is no failure of the holders.
             (self.progress_at, self.unplanned_since) = (now, None);
@@ -150,14 +157,23 @@ impl SymbolFetch {
         }
         let is_on_time = self.unstarted.is_empty()
             && self.unplanned_since.is_none()
-            && self.iter_requests(context).map(|pending| pending.lateness).max() == Some(Lateness::OnTime);
+            && self.iter_requests(fetcher).map(|pending| pending.lateness).max() == Some(Lateness::OnTime);
         if !self.is_plan_valid || !is_on_time && now >= self.replan_at {
-            self.update_plan(context, session, (max_plan_bytes / session.map.symbol_bytes.max(1)) as usize);
+            self.update_plan(
+                node,
+                peering,
+                fetcher,
+                actions,
+                session,
+                (max_plan_bytes / session.map.symbol_bytes.max(1)) as usize,
+            );
         }
         let mut requested_bytes = 0;
         for (droplet, holder) in std::mem::take(&mut self.unstarted) {
             let is_admitted = requested_bytes + session.map.symbol_bytes <= free_bytes;
-            if is_admitted && let Some(attempt) = self.start_attempt(context, session, &droplet, holder) {
+            if is_admitted
+                && let Some(attempt) = self.start_attempt(node, fetcher, actions, session, &droplet, holder)
+            {
                 self.attempts.push(attempt);
                 requested_bytes += session.map.symbol_bytes;
             } else {
@@ -168,17 +184,27 @@ impl SymbolFetch {
     }
 
     /// Plans for as many of the first targets as `max_droplet_count` droplets reach, and dials the holders.
-    fn update_plan(&mut self, context: &mut Context, session: &PeelSession, max_droplet_count: usize) {
-        let (now, epoch) = (context.get_time(), session.epoch);
+    fn update_plan(
+        &mut self,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+        session: &PeelSession,
+        max_droplet_count: usize,
+    ) {
+        let (now, epoch) = (node.get_time(), session.epoch);
         let holders = HolderTable::new(
-            context,
+            node,
+            peering,
+            fetcher,
             epoch,
             session.map.symbol_bytes,
             (now - self.oldest_targets.0).as_secs_f64(),
         );
         self.planner.add_droplets(&holders);
         let is_cached = |symbol| session.symbols.contains_key(&symbol) || session.resolving.contains(&symbol);
-        let select_source = |id, may_hedge| self.select_source(context, &holders, id, may_hedge);
+        let select_source = |id, may_hedge| self.select_source(node, fetcher, &holders, id, may_hedge);
         let list_unstarted = |plan: &Option<Vec<PlannedDroplet>>, may_hedge| {
             Vec::from_iter(
                 plan.iter()
@@ -201,7 +227,7 @@ impl SymbolFetch {
             (list_unstarted(&plan, may_hedge), plan, targets)
         };
         let ((mut unstarted, mut plan, mut targets), mut fallback) = (find_plan(true), Vec::new());
-        let pending_count = self.iter_requests(context).filter(|pending| is_awaited(pending)).count();
+        let pending_count = self.iter_requests(fetcher).filter(|pending| is_awaited(pending)).count();
         let request_count = pending_count + unstarted.len();
         let exceeds_memory = plan.is_none() || self.attempts.len() + unstarted.len() > max_droplet_count;
         if pending_count > 0 && (exceeds_memory || request_count > MIN_HEDGED_COUNT) {
@@ -225,12 +251,12 @@ impl SymbolFetch {
         // A handshake costs about 1% of a droplet, and halves the time that a second attempt takes.
         for (_, holder) in unstarted.iter().chain(fallback.iter().take(MAX_FALLBACK_DIAL_COUNT)) {
             if let Holder { address: Some(address), needs_dial: true, .. } = *holder {
-                context.peering.dial_holder(context.now, address, &mut context.actions);
+                peering.dial_holder(node.now, address, actions);
             }
         }
         // The attempts of earlier plans may still help, so they stay while they fit.
         if self.attempts.len() + unstarted.len() > max_droplet_count {
-            self.cancel_attempts(context, |attempt| {
+            self.cancel_attempts(fetcher, actions, |attempt| {
                 plan.iter().flatten().all(|droplet| droplet.id != attempt.id)
             });
         }
@@ -244,7 +270,8 @@ impl SymbolFetch {
     /// Unless `may_hedge`, the delay of an awaited request costs nothing.
     fn select_source(
         &self,
-        context: &Context,
+        node: &NodeState,
+        fetcher: &Fetcher,
         holders: &HolderTable,
         id: DropletId,
         may_hedge: bool,
@@ -254,11 +281,11 @@ impl SymbolFetch {
             attempts.clone().all(|attempt| attempt.sender.map(|(_, address)| address) != holder.address)
         });
         let attempt_costs = attempts.filter_map(|attempt| {
-            let pending = attempt.request.and_then(|id| context.requests.get(id));
+            let pending = attempt.request.and_then(|id| fetcher.requests.get(id));
             let Some(pending) = pending.filter(|pending| may_hedge || !is_awaited(pending)) else {
                 return Some(1);
             };
-            let remaining_s = pending.estimate_remaining_s(context.get_time());
+            let remaining_s = pending.estimate_remaining_s(node.get_time());
             let factor = if pending.lateness == Lateness::Lagging { LAGGING_TIME_FACTOR } else { 1.0 };
             (pending.lateness != Lateness::Overdue)
                 .then(|| (1.0 + holders.compute_delay_cost(factor * remaining_s)) as u32)
@@ -269,35 +296,44 @@ impl SymbolFetch {
     /// Returns `None` while the holder is being dialed, or while its trust window is full.
     fn start_attempt(
         &self,
-        context: &mut Context,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         session: &PeelSession,
         droplet: &PlannedDroplet,
         holder: Holder,
     ) -> Option<Attempt> {
         let (mut sender, mut request) = (None, None);
         if let Some(address) = holder.address {
-            let (connection, _) = context.peers.iter().find(|(_, peer)| {
+            let (connection, _) = fetcher.peers.iter().find(|(_, peer)| {
                 let is_holder = peer.info.address == address && peer.announcement.slice == droplet.id.slice;
-                is_holder && peer.has_slice(session.epoch) && peer.can_take_request(context.get_time())
+                is_holder && peer.has_slice(session.epoch) && peer.can_take_request(node.get_time())
             })?;
             let message = Request::Droplet { epoch: session.epoch, droplet: droplet.id };
             let need = Need::new(Requester::Reads, Priority::Urgent, message, session.map.symbol_bytes);
-            request = Some(context.get_engine().fetch_from(need, connection)?);
+            request = Some(fetcher.get_engine(node, actions).fetch_from(need, connection)?);
             sender = Some((connection, address));
         }
         Some(Attempt { droplet: droplet.clone(), sender, request, payload: None })
     }
 
     /// Starts a job for each received droplet with one unknown neighbor, and drops those that have none.
-    pub(super) fn resolve_droplets(&mut self, context: &mut Context, session: &mut PeelSession) {
-        self.cancel_attempts(context, |droplet| session.iter_unknown(&droplet.neighbors).next().is_none());
+    pub(super) fn resolve_droplets(
+        &mut self,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+        session: &mut PeelSession,
+    ) {
+        self.cancel_attempts(fetcher, actions, |droplet| {
+            session.iter_unknown(&droplet.neighbors).next().is_none()
+        });
         self.attempts.retain_mut(|attempt| {
             let unknown = Vec::from_iter(session.iter_unknown(&attempt.droplet.neighbors));
             let is_ready =
                 attempt.request.is_none() && unknown.len() == 1 && !session.resolving.contains(&unknown[0]);
             if is_ready {
                 let response = attempt.sender.map(|(connection, _)| connection).zip(attempt.payload.take());
-                session.verify_droplet(context, attempt.droplet.id, response);
+                session.verify_droplet(actions, attempt.droplet.id, response);
             }
             !is_ready
         });

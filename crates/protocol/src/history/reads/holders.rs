@@ -6,7 +6,9 @@ use cistern_code::{DropletId, SLICE_DROPLET_COUNT, SliceId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::fetch::LAG_MARGIN_S;
-use crate::state::context::Context;
+use crate::peers::Peering;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
 
 /// The cost of one droplet's bytes. The other costs are in the same unit.
 const DROPLET_COST: f64 = 10.0;
@@ -38,9 +40,16 @@ pub(super) struct HolderTable {
 
 impl HolderTable {
     /// `age_s` is the time that the oldest read has taken so far.
-    pub(super) fn new(context: &Context, epoch: u64, symbol_bytes: u64, age_s: f64) -> Self {
-        let now = context.get_time();
-        let typical_latency_s = context.peers.typical.get_latency_s(symbol_bytes) + LAG_MARGIN_S;
+    pub(super) fn new(
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
+        epoch: u64,
+        symbol_bytes: u64,
+        age_s: f64,
+    ) -> Self {
+        let now = node.get_time();
+        let typical_latency_s = fetcher.peers.typical.get_latency_s(symbol_bytes) + LAG_MARGIN_S;
         let mut table = Self {
             slices: FxHashMap::default(),
             repair_droplets: FxHashMap::default(),
@@ -52,14 +61,14 @@ impl HolderTable {
             },
         };
         let (mut announced_keys, mut announced_addresses) = (FxHashSet::default(), FxHashSet::default());
-        for (connection, peer) in context.peers.iter().filter(|(_, peer)| peer.announcement.clock_unix_ms > 0)
+        for (connection, peer) in fetcher.peers.iter().filter(|(_, peer)| peer.announcement.clock_unix_ms > 0)
         {
             announced_keys.insert(peer.info.key);
             announced_addresses.insert(peer.info.address);
             if peer.has_slice(epoch) && peer.is_responsive(now) {
                 // Reads ask a peer so seldom that its speed has usually expired.
                 let finish_s =
-                    context.peers.estimate_wait_s(now, peer, symbol_bytes).max(peer.last_latency_s);
+                    fetcher.peers.estimate_wait_s(now, peer, symbol_bytes).max(peer.last_latency_s);
                 let cost = table.compute_request_cost(
                     finish_s,
                     !peer.is_on_probation(),
@@ -67,16 +76,16 @@ impl HolderTable {
                 );
                 let holder = Holder { cost, address: Some(peer.info.address), needs_dial: false };
                 table.add_holder(peer.announcement.slice, holder);
-                let droplets = context.repair_lists.get_droplets(epoch, connection);
+                let droplets = fetcher.repair_lists.get_droplets(epoch, connection);
                 table.repair_droplets.extend(droplets.iter().map(|&droplet| (droplet, holder)));
             }
         }
         // A silent host takes 15 s to fail a dial, and is then dialed again. A plan that waits for it never fails.
         let dial_timeout_s = MIN_DIAL_TIMEOUT_S.max(DIAL_TIMEOUT_LATENCIES * typical_latency_s);
-        for known in context.peering.iter_known_holders(context.now) {
+        for known in peering.iter_known_holders(node.now) {
             if !announced_keys.contains(&known.key)
                 && !announced_addresses.contains(&known.address)
-                && known.slice < context.config.coding.slice_count
+                && known.slice < node.config.coding.slice_count
                 && (known.failure_count == 0
                     || known.first_dial_time.is_some_and(|time| time.as_secs_f64() < dial_timeout_s))
             {
@@ -87,8 +96,8 @@ impl HolderTable {
                     .add_holder(known.slice, Holder { cost, address: Some(known.address), needs_dial: true });
             }
         }
-        if context.local.has_slice(epoch) {
-            table.add_holder(context.slice, Holder { cost: 1, address: None, needs_dial: false });
+        if node.local.has_slice(epoch) {
+            table.add_holder(node.slice, Holder { cost: 1, address: None, needs_dial: false });
         }
         table
     }

@@ -17,7 +17,10 @@ use cistern_code::{Buffer, SymbolIndex};
 pub(crate) use self::session::PeelSession;
 use super::streams::CHUNK_BYTES;
 use crate::fetch::{PendingRequest, Requester};
-use crate::state::context::Context;
+use crate::peers::Peering;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
+use crate::wire::event::Actions;
 use crate::wire::job::{Job, LocalError};
 use crate::wire::message::Request;
 use crate::wire::read_job::{ReadJob, ReadOutcome, ReadStep};
@@ -79,65 +82,91 @@ impl Reads {
         }
     }
 
-    pub(crate) fn handle_outcome(&mut self, context: &mut Context, outcome: ReadOutcome) {
-        context.requests.polls.schedule_poll(Requester::Reads);
+    pub(crate) fn handle_outcome(
+        &mut self,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+        outcome: ReadOutcome,
+    ) {
+        fetcher.requests.polls.schedule_poll(Requester::Reads);
         match outcome {
             ReadOutcome::Opened { epoch, result } => {
                 self.opening_epochs.remove(&epoch);
-                match (result, context.local.get_epoch(epoch)) {
+                match (result, node.local.get_epoch(epoch)) {
                     (Ok(map), Some(summary)) => {
-                        self.sessions
-                            .insert(epoch, PeelSession::new(epoch, context.create_graph(summary), map));
+                        self.sessions.insert(epoch, PeelSession::new(epoch, node.create_graph(summary), map));
                     }
-                    (Ok(_), None) => context.actions.run_job(Job::Read(ReadJob::Close(epoch))),
-                    (Err(error), _) => self.handle_failure(context, epoch, error),
+                    (Ok(_), None) => actions.run_job(Job::Read(ReadJob::Close(epoch))),
+                    (Err(error), _) => self.handle_failure(node, fetcher, epoch, error),
                 }
             }
-            ReadOutcome::Resolved { step, result } => self.handle_resolved(context, step, result),
+            ReadOutcome::Resolved { step, result } => {
+                self.handle_resolved(node, peering, fetcher, actions, step, result)
+            }
         }
     }
 
-    fn handle_resolved(&mut self, context: &mut Context, step: ReadStep, result: Result<bool, LocalError>) {
+    fn handle_resolved(
+        &mut self,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+        step: ReadStep,
+        result: Result<bool, LocalError>,
+    ) {
         let ReadStep { epoch, droplet, symbol, source } = step;
         let session = self.sessions.get_mut(&epoch).expect("a session outlasts its jobs");
         session.resolving.extract_if(.., |resolving| *resolving == symbol).next();
         if let Some(fetch) = &mut session.fetch {
-            fetch.handle_verdict(context.get_time(), result == Ok(true));
+            fetch.handle_verdict(node.get_time(), result == Ok(true));
         }
         match (result, source) {
             (Ok(true), _) => {
-                session.symbols.entry(symbol).or_insert(session.fetch.as_ref().map(|_| context.get_time()));
-                source.inspect(|&source| context.credit_peer(source, session.map.symbol_bytes));
+                session.symbols.entry(symbol).or_insert(session.fetch.as_ref().map(|_| node.get_time()));
+                source.inspect(|&source| fetcher.credit_peer(peering, source, session.map.symbol_bytes));
             }
-            (Ok(false), Some(source)) => context.blame_droplet_sender(source, epoch, droplet),
+            (Ok(false), Some(source)) => {
+                fetcher.blame_droplet_sender(node, peering, actions, source, epoch, droplet)
+            }
             (Ok(false), None) => {
                 let error = LocalError(format!("the stored droplet ({droplet}) of epoch {epoch} is false"));
-                self.handle_failure(context, epoch, error);
+                self.handle_failure(node, fetcher, epoch, error);
             }
-            (Err(error), _) => self.handle_failure(context, epoch, error),
+            (Err(error), _) => self.handle_failure(node, fetcher, epoch, error),
         }
     }
 
-    fn handle_failure(&mut self, context: &mut Context, epoch: u64, error: LocalError) {
+    fn handle_failure(&mut self, node: &NodeState, fetcher: &mut Fetcher, epoch: u64, error: LocalError) {
         self.epoch_failures.push((epoch, error.clone()));
-        context.pause_requester(Requester::Reads, error);
+        fetcher.pause_requester(node, Requester::Reads, error);
     }
 
     /// Fetches the symbols of `needs`. Returns the epochs in which that has failed.
-    pub(crate) fn poll(&mut self, context: &mut Context, needs: &ReadNeeds, is_rebuilding: bool) -> Vec<u64> {
-        if !context.take_poll(Requester::Reads) {
+    pub(crate) fn poll(
+        &mut self,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+        needs: &ReadNeeds,
+        is_rebuilding: bool,
+    ) -> Vec<u64> {
+        if !fetcher.take_poll(node, Requester::Reads) {
             return Vec::new();
         }
-        let borrowed_bytes = context.config.decode_budget_bytes / BORROWED_BUDGET_DIVISOR;
-        let budget_bytes = context.config.read_budget_bytes + if is_rebuilding { 0 } else { borrowed_bytes };
-        let mut epochs = self.set_targets(context, needs);
+        let borrowed_bytes = node.config.decode_budget_bytes / BORROWED_BUDGET_DIVISOR;
+        let budget_bytes = node.config.read_budget_bytes + if is_rebuilding { 0 } else { borrowed_bytes };
+        let mut epochs = self.set_targets(node, fetcher, actions, needs);
         let count_pinned_bytes = |session: &PeelSession| {
             session.count_payload_bytes() - session.iter_unpinned().count() as u64 * session.map.symbol_bytes
         };
         let mut free_bytes =
             budget_bytes.saturating_sub(self.sessions.values().map(count_pinned_bytes).sum());
         let tested_epoch = needs.test.as_ref().map(|test| test.0).filter(|&epoch| {
-            needs.ranges.iter().all(|heights| context.local.find_epoch(heights.start) != epoch)
+            needs.ranges.iter().all(|heights| node.local.find_epoch(heights.start) != epoch)
                 && needs.repair.as_ref().is_none_or(|repair| repair.0 != epoch)
         });
         self.is_active = false;
@@ -150,7 +179,10 @@ impl Reads {
             let (is_test, symbol_bytes) = (tested_epoch == Some(*epoch), session.map.symbol_bytes.max(1));
             let max_bytes = if is_test { self.test_allowance_count * symbol_bytes } else { u64::MAX };
             let requested_bytes = fetch.request_droplets(
-                context,
+                node,
+                peering,
+                fetcher,
+                actions,
                 session,
                 allowance_bytes.min(max_bytes),
                 budget_bytes.min(max_bytes),
@@ -162,20 +194,26 @@ impl Reads {
             if needs.repair.as_ref().is_some_and(|repair| repair.0 == *epoch) {
                 self.repair_bytes += requested_bytes;
             }
-            fetch.resolve_droplets(context, session);
-            session.fetch.insert(fetch).has_failed(context, session.map.symbol_bytes)
+            fetch.resolve_droplets(fetcher, actions, session);
+            session.fetch.insert(fetch).has_failed(node, fetcher, session.map.symbol_bytes)
         });
-        self.evict_symbols(context, needs.audit_epoch, budget_bytes);
+        self.evict_symbols(actions, needs.audit_epoch, budget_bytes);
         if let Some(session) = needs.audit_epoch.and_then(|epoch| self.sessions.get_mut(&epoch)) {
-            session.spill_audit_symbols(context, needs.spare_bytes / 2);
+            session.spill_audit_symbols(actions, needs.spare_bytes / 2);
         }
         epochs
     }
 
     /// Opens and closes sessions, and gives each its targets. Returns the needed epochs in order of priority.
-    fn set_targets(&mut self, context: &mut Context, needs: &ReadNeeds) -> Vec<u64> {
+    fn set_targets(
+        &mut self,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+        needs: &ReadNeeds,
+    ) -> Vec<u64> {
         let reads = needs.ranges.iter().map(|heights| {
-            let epoch = context.local.find_epoch(heights.start);
+            let epoch = node.local.find_epoch(heights.start);
             (
                 epoch,
                 self.sessions.get(&epoch).map_or(Vec::new(), |session| {
@@ -195,15 +233,15 @@ impl Reads {
                 epochs.push(epoch);
                 targets.insert(epoch, symbols);
                 if !self.sessions.contains_key(&epoch) && self.opening_epochs.insert(epoch) {
-                    context.actions.run_job(Job::Read(ReadJob::Open(epoch)));
+                    actions.run_job(Job::Read(ReadJob::Open(epoch)));
                 }
             }
         }
         self.sessions.retain(|epoch, session| {
-            session.set_targets(context, targets.remove(epoch).unwrap_or_default());
+            session.set_targets(node, fetcher, actions, targets.remove(epoch).unwrap_or_default());
             let is_kept = epochs.contains(epoch) || session.count_payload_bytes() > 0;
             if !is_kept {
-                context.actions.run_job(Job::Read(ReadJob::Close(*epoch)));
+                actions.run_job(Job::Read(ReadJob::Close(*epoch)));
             }
             is_kept
         });
@@ -211,7 +249,7 @@ impl Reads {
     }
 
     /// Evicts the unpinned symbols of an ended audit, and then the least recently used until at most `budget_bytes` remain.
-    fn evict_symbols(&mut self, context: &mut Context, audit_epoch: Option<u64>, budget_bytes: u64) {
+    fn evict_symbols(&mut self, actions: &mut Actions, audit_epoch: Option<u64>, budget_bytes: u64) {
         let (mut byte_count, mut unpinned) = (0, Vec::new());
         for (&epoch, session) in self.sessions.iter().filter(|entry| Some(*entry.0) != audit_epoch) {
             byte_count += session.count_payload_bytes() + session.count_layout_bytes();
@@ -226,7 +264,7 @@ impl Reads {
             session.symbols.remove(&symbol);
             session.spilled_symbols.remove(&symbol);
             byte_count -= session.map.symbol_bytes;
-            context.actions.run_job(Job::Read(ReadJob::Evict { epoch, symbol }));
+            actions.run_job(Job::Read(ReadJob::Evict { epoch, symbol }));
         }
     }
 }

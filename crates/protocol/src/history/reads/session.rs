@@ -8,7 +8,9 @@ use cistern_code::{Buffer, DropletGraph, DropletId, SymbolIndex};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::fetch::SymbolFetch;
-use crate::state::context::Context;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
+use crate::wire::event::Actions;
 use crate::wire::ids::ConnectionId;
 use crate::wire::job::Job;
 use crate::wire::read_job::{ReadJob, ReadStep, SymbolMap};
@@ -44,8 +46,14 @@ impl PeelSession {
     }
 
     /// Replaces the targets, which are in order of priority.
-    pub(super) fn set_targets(&mut self, context: &mut Context, targets: Vec<SymbolIndex>) {
-        let (now, missing) = (context.get_time(), Vec::from_iter(self.iter_unknown(&targets)));
+    pub(super) fn set_targets(
+        &mut self,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+        targets: Vec<SymbolIndex>,
+    ) {
+        let (now, missing) = (node.get_time(), Vec::from_iter(self.iter_unknown(&targets)));
         targets
             .iter()
             .filter(|symbol| !self.spilled_symbols.contains(symbol))
@@ -55,7 +63,7 @@ impl PeelSession {
                 .get_or_insert_with(|| SymbolFetch::new(now, self.graph.clone()))
                 .set_targets(now, missing);
         } else if let Some(mut fetch) = self.fetch.take() {
-            fetch.cancel_attempts(context, |_| true);
+            fetch.cancel_attempts(fetcher, actions, |_| true);
         }
         self.targets = targets;
     }
@@ -63,7 +71,7 @@ impl PeelSession {
     /// Starts to verify a droplet that has at most one unknown neighbor. `response` is `None` for the node's own.
     pub(crate) fn verify_droplet(
         &mut self,
-        context: &mut Context,
+        actions: &mut Actions,
         droplet: DropletId,
         response: Option<(ConnectionId, Buffer)>,
     ) {
@@ -71,18 +79,18 @@ impl PeelSession {
         let symbol = self.iter_unknown(&neighbors).next().unwrap_or(neighbors[0]);
         self.resolving.push(symbol);
         let step = ReadStep { epoch: self.epoch, droplet, symbol, source };
-        context.actions.run_job(Job::Read(ReadJob::Resolve { step, payload }));
+        actions.run_job(Job::Read(ReadJob::Resolve { step, payload }));
     }
 
     /// Moves the symbols that only an audit has used to disk, until the others take at most `max_bytes`.
-    pub(super) fn spill_audit_symbols(&mut self, context: &mut Context, max_bytes: u64) {
+    pub(super) fn spill_audit_symbols(&mut self, actions: &mut Actions, max_bytes: u64) {
         let max_count = (max_bytes / self.map.symbol_bytes.max(1)) as usize;
         let excess_count = (self.symbols.len() - self.spilled_symbols.len()).saturating_sub(max_count);
         let resident =
             self.symbols.iter().filter(|entry| entry.1.is_none() && !self.spilled_symbols.contains(entry.0));
         for symbol in Vec::from_iter(resident.take(excess_count).map(|entry| *entry.0)) {
             self.spilled_symbols.insert(symbol);
-            context.actions.run_job(Job::Read(ReadJob::Spill { epoch: self.epoch, symbol }));
+            actions.run_job(Job::Read(ReadJob::Spill { epoch: self.epoch, symbol }));
         }
     }
 

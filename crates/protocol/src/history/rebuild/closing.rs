@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use super::Rebuild;
 use super::fetch::EpochFetch;
-use crate::state::context::Context;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
+use crate::wire::event::Actions;
 use crate::wire::job::{Job, LocalError};
 
 /// Later epochs may exceed their share by one part in this many of an epoch, since that share rests on estimates.
@@ -18,22 +20,24 @@ impl Rebuild {
     /// Closes the decoders that are not among `epochs`, that must start again, or that the first epoch displaces.
     pub(super) fn close_unneeded_fetches(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         epochs: &[u64],
         disk_epoch: Option<u64>,
     ) {
         // The status names the cause for the whole delay.
-        self.failure.take_if(|_| context.get_time() >= self.retry_at);
+        self.failure.take_if(|_| node.get_time() >= self.retry_at);
         if let Some(error) = &self.failure {
-            context.record_local_error(error.clone());
+            fetcher.record_local_error(node, error.clone());
         }
-        let overfull = self.fetches.values().filter(|fetch| fetch.has_excess_retained(context));
+        let overfull = self.fetches.values().filter(|fetch| fetch.has_excess_retained(fetcher));
         for epoch in Vec::from_iter(overfull.map(|fetch| fetch.epoch)) {
-            self.restart_fetch(context, epoch);
+            self.restart_fetch(fetcher, actions, epoch);
         }
         self.restarted.retain(|epoch, _| epochs.contains(epoch));
         let displaced_epoch =
-            self.find_displaced_epoch(context, epochs).filter(|_| epochs.first() != disk_epoch.as_ref());
+            self.find_displaced_epoch(node, epochs).filter(|_| epochs.first() != disk_epoch.as_ref());
         let is_unneeded = |fetch: &&EpochFetch| {
             !epochs.contains(&fetch.epoch)
                 || displaced_epoch == Some(fetch.epoch)
@@ -41,36 +45,43 @@ impl Rebuild {
         };
         let unneeded = self.fetches.values().filter(|fetch| fetch.is_open).filter(is_unneeded);
         for epoch in unneeded.map(|fetch| fetch.epoch).collect::<Vec<_>>() {
-            self.close_fetch(context, epoch);
+            self.close_fetch(fetcher, actions, epoch);
         }
     }
 
     /// Frees the unverified droplets of `epoch`. Peers sent them, so this is no local fault and delays no other epoch.
-    pub(super) fn restart_fetch(&mut self, context: &mut Context, epoch: u64) {
+    pub(super) fn restart_fetch(&mut self, fetcher: &mut Fetcher, actions: &mut Actions, epoch: u64) {
         if let Some(fetch) = self.fetches.get_mut(&epoch) {
             fetch.progress.restart_decoder();
             self.restarted.insert(epoch, std::mem::take(&mut fetch.progress));
-            self.close_fetch(context, epoch);
+            self.close_fetch(fetcher, actions, epoch);
         }
     }
 
     /// The job waits behind the decoder's other jobs, while other epochs decode on other threads. So its memory
     /// stays committed until [`handle_closed`](Self::handle_closed).
-    pub(super) fn close_fetch(&mut self, context: &mut Context, epoch: u64) {
+    pub(super) fn close_fetch(&mut self, fetcher: &mut Fetcher, actions: &mut Actions, epoch: u64) {
         let Some(fetch) = self.fetches.remove(&epoch) else { return };
-        fetch.cancel_requests(context, |_| true);
+        fetch.cancel_requests(fetcher, actions, |_| true);
         self.closing.push((epoch, fetch.get_resident_bytes()));
-        context.actions.run_job(Job::CloseDecoder(epoch));
+        actions.run_job(Job::CloseDecoder(epoch));
     }
 
     /// Starts the epoch again later. Its peers are not blamed, and it does not count as stalled.
-    pub(crate) fn handle_decoder_failure(&mut self, context: &mut Context, epoch: u64, error: LocalError) {
-        let retry_at = context.record_local_error(error.clone());
+    pub(crate) fn handle_decoder_failure(
+        &mut self,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+        epoch: u64,
+        error: LocalError,
+    ) {
+        let retry_at = fetcher.record_local_error(node, error.clone());
         if self.get_open_fetch(epoch).is_some() {
             self.epoch_failures.push((epoch, error.clone()));
             (self.retry_at, self.failure) = (retry_at + self.failure_delay, Some(error));
             self.failure_delay = (self.failure_delay * 2 + Duration::from_secs(1)).min(MAX_FAILURE_DELAY);
-            self.close_fetch(context, epoch);
+            self.close_fetch(fetcher, actions, epoch);
         }
     }
 
@@ -87,10 +98,10 @@ impl Rebuild {
 
     /// Returns the last of `epochs` that holds memory, if the first cannot be completed beside the later ones.
     /// That happens when a new stream ranks before epochs that are already fetched.
-    fn find_displaced_epoch(&self, context: &Context, epochs: &[u64]) -> Option<u64> {
+    fn find_displaced_epoch(&self, node: &NodeState, epochs: &[u64]) -> Option<u64> {
         let (&first_epoch, later_epochs) = epochs.split_first()?;
-        let first_bytes = context.local.get_epoch(first_epoch)?.body_bytes;
-        let share_bytes = context.config.decode_budget_bytes.saturating_sub(first_bytes);
+        let first_bytes = node.local.get_epoch(first_epoch)?.body_bytes;
+        let share_bytes = node.config.decode_budget_bytes.saturating_sub(first_bytes);
         let holdings = later_epochs.iter().filter_map(|epoch| {
             let fetch = self.fetches.get(epoch).filter(|fetch| !fetch.is_on_disk)?;
             let held_bytes = fetch.get_total_bytes() - fetch.get_missing_bytes();

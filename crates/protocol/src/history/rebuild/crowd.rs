@@ -12,7 +12,8 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::fetch::EpochFetch;
-use crate::state::context::Context;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
 use crate::wire::ids::ConnectionId;
 
 /// The time constant of the moving rate.
@@ -70,18 +71,18 @@ impl Crowd {
         }
     }
 
-    pub(super) fn update_division(&mut self, context: &Context, first: &EpochFetch) {
-        let now = context.get_time();
+    pub(super) fn update_division(&mut self, node: &NodeState, fetcher: &Fetcher, first: &EpochFetch) {
+        let now = node.get_time();
         let elapsed_s = (now - std::mem::replace(&mut self.updated_at, now)).as_secs_f64();
         self.partners.retain(|&connection, supplied_at| {
             (now - *supplied_at).as_secs_f64() < PARTNER_TIMEOUT_S
-                && context.peers.get(connection).is_some_and(|peer| !peer.has_slice(first.epoch))
+                && fetcher.peers.get(connection).is_some_and(|peer| !peer.has_slice(first.epoch))
         });
-        let partners = self.partners.keys().filter_map(|&connection| context.peers.get(connection));
+        let partners = self.partners.keys().filter_map(|&connection| fetcher.peers.get(connection));
         let partner_rate: f64 =
             partners.clone().map(|peer| peer.speed.get_latency_s(first.symbol_bytes).recip()).sum();
         if self.is_divided() {
-            let max_deficit_count = MAX_DEFICIT_EPOCHS * f64::from(context.config.coding.symbol_count);
+            let max_deficit_count = MAX_DEFICIT_EPOCHS * f64::from(node.config.coding.symbol_count);
             self.stored_rate *= 1.0 + elapsed_s / EXPIRY_TIME_S;
             let due_count = elapsed_s * self.stored_rate.max(max_deficit_count / MAX_STALL_S);
             self.deficit_count = max_deficit_count.min(self.deficit_count + due_count);
@@ -97,8 +98,8 @@ impl Crowd {
             self.stored_rate *= (-elapsed_s / AVERAGE_TIME_S).exp();
             if partner_rate <= MIN_PARTNER_SPEEDUP * self.stored_rate
                 || self.deficit_count > 0.0
-                || context.requests.is_link_limited()
-                || !context.peers.are_loaded()
+                || fetcher.requests.is_link_limited()
+                || !fetcher.peers.are_loaded()
             {
                 return;
             }
@@ -106,7 +107,7 @@ impl Crowd {
         // Rendezvous hashing: a bucket belongs to the joiner whose key draws the highest number for it.
         let mut rngs = Vec::from_iter(partners.map(|peer| Xoshiro256PlusPlus::from_seed(peer.info.key.0)));
         let mut own_rng =
-            Xoshiro256PlusPlus::from_seed(context.config.peering.signing_key.verifying_key().to_bytes());
+            Xoshiro256PlusPlus::from_seed(node.config.peering.signing_key.verifying_key().to_bytes());
         let draw_bucket = |_| Some(own_rng.next_u64()) > rngs.iter_mut().map(Rng::next_u64).max();
         self.own_buckets = (0..BUCKET_COUNT).map(draw_bucket).collect();
         self.bucket_partners = self.partners.keys().copied().collect();

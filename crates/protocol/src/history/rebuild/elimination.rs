@@ -10,7 +10,9 @@ use rustc_hash::FxHashMap;
 
 use super::fetch::{Attempt, EpochFetch, Role, Source, Stage};
 use super::progress::SuspicionPrior;
-use crate::state::context::Context;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
+use crate::wire::event::Actions;
 use crate::wire::ids::ConnectionId;
 use crate::wire::job::Job;
 
@@ -83,14 +85,14 @@ impl Elimination {
 
 impl EpochFetch {
     /// Decides whether elimination would finish sooner than peeling.
-    pub(super) fn compare_methods(&mut self, context: &Context) {
-        let (now, state) = (context.get_time(), &mut self.elimination);
+    pub(super) fn compare_methods(&mut self, node: &NodeState, fetcher: &Fetcher) {
+        let (now, state) = (node.get_time(), &mut self.elimination);
         if now < state.compare_at && !self.is_stalled {
             return;
         }
         state.compare_at = now + COMPARISON_INTERVAL;
         let holders = self.offers.iter_claims().filter(|(_, claim)| claim.slice.is_some());
-        let holders = holders.filter_map(|(connection, _)| context.peers.get(connection));
+        let holders = holders.filter_map(|(connection, _)| fetcher.peers.get(connection));
         // The backlog of a peer that has sent nothing yet is the only sign of its speed.
         let mut times_s: Vec<f64> = (holders.filter(|peer| !peer.is_on_probation() || !peer.is_suspect()))
             .map(|peer| {
@@ -101,7 +103,7 @@ impl EpochFetch {
         if times_s.len() > state.max_holder_count.0 {
             state.max_holder_count = (times_s.len(), now);
         }
-        let discovery_s = DISCOVERY_TIME_S + DIAL_ROUND_TRIP_COUNT * context.peers.typical.round_trip_s;
+        let discovery_s = DISCOVERY_TIME_S + DIAL_ROUND_TRIP_COUNT * fetcher.peers.typical.round_trip_s;
         if (now - state.max_holder_count.1).as_secs_f64() < discovery_s {
             return state.is_preferred = false;
         }
@@ -110,7 +112,7 @@ impl EpochFetch {
             .map(|max_count| estimate_supply_time_s(&times_s, max_count, self.symbol_count.into()));
         let cpu_s = (self.symbol_bytes * u64::from(self.symbol_count)) as f64 / ELIMINATION_BYTES_PER_S;
         let is_faster = MIN_SPEEDUP * elimination_s + cpu_s < peel_s
-            && (!context.requests.is_link_limited() || peel_s.is_infinite());
+            && (!fetcher.requests.is_link_limited() || peel_s.is_infinite());
         match state.phase {
             Phase::Peeling if is_faster || self.is_stalled => {
                 (state.phase, self.selection.is_plan_current) = (Phase::Collecting, false);
@@ -127,8 +129,8 @@ impl EpochFetch {
     }
 
     /// Requests what the solver asked for, and runs it once nothing that it could use is under way.
-    pub(super) fn advance_solver(&mut self, context: &mut Context) {
-        self.request_needed(context);
+    pub(super) fn advance_solver(&mut self, node: &NodeState, fetcher: &mut Fetcher, actions: &mut Actions) {
+        self.request_needed(node, fetcher, actions);
         let is_under_way = |attempt: &Attempt| match attempt.stage {
             Stage::Requested(_) => attempt.role != Role::Replaceable,
             stage => stage == Stage::Decoding,
@@ -151,40 +153,40 @@ impl EpochFetch {
         if is_due && self.allowance_bytes >= self.get_total_bytes() {
             (self.elimination.phase, self.elimination.is_preferred) = (Phase::Solving, false);
             self.selection.is_plan_current = false;
-            context.actions.run_job(Job::Solve { epoch: self.epoch, offers: self.list_offers(context) });
+            actions.run_job(Job::Solve { epoch: self.epoch, offers: self.list_offers(node, fetcher) });
         }
     }
 
-    fn request_needed(&mut self, context: &mut Context) {
-        while self.has_capacity(context)
+    fn request_needed(&mut self, node: &NodeState, fetcher: &mut Fetcher, actions: &mut Actions) {
+        while self.has_capacity(node, fetcher)
             && let Some(source @ (connection, droplet)) = self.elimination.needed.pop()
         {
             if let Some(attempt) = self.attempts.get_mut(&source) {
                 attempt.symbol = None;
-            } else if self.can_request(context, &source)
+            } else if self.can_request(node, fetcher, &source)
                 && let Some(index) = self.plan.find_index(droplet)
             {
-                self.start_attempt(context, (connection, index), None, Role::Member);
+                self.start_attempt(node, fetcher, actions, (connection, index), None, Role::Member);
             }
         }
     }
 
-    fn can_request(&self, context: &Context, source: &Source) -> bool {
+    fn can_request(&self, node: &NodeState, fetcher: &Fetcher, source: &Source) -> bool {
         !self.attempts.contains_key(source)
             && !self.refused.contains(source)
-            && context
+            && fetcher
                 .peers
                 .get(source.0)
-                .is_some_and(|peer| peer.has_credit() && peer.is_responsive(context.get_time()))
+                .is_some_and(|peer| peer.has_credit() && peer.is_responsive(node.get_time()))
     }
 
-    fn list_offers(&self, context: &Context) -> Vec<Offer> {
+    fn list_offers(&self, node: &NodeState, fetcher: &Fetcher) -> Vec<Offer> {
         let (mut offers, mut holder_counts) = (Vec::new(), FxHashMap::<_, u32>::default());
-        for peer in self.offers.iter_claims().filter_map(|(connection, _)| context.peers.get(connection)) {
+        for peer in self.offers.iter_claims().filter_map(|(connection, _)| fetcher.peers.get(connection)) {
             *holder_counts.entry(peer.group).or_default() += 1;
         }
         for (connection, claim) in self.offers.iter_claims() {
-            let Some(peer) = context.peers.get(connection) else { continue };
+            let Some(peer) = fetcher.peers.get(connection) else { continue };
             let prior_weight = match self.progress.prior {
                 SuspicionPrior::Uniform => 0,
                 SuspicionPrior::Inbound => u32::from(!peer.info.is_outbound),
@@ -197,7 +199,7 @@ impl EpochFetch {
             let is_obtainable = |&droplet: &DropletId| {
                 let attempt = self.attempts.get(&(connection, droplet));
                 attempt.is_some_and(|attempt| attempt.role != Role::Replaceable)
-                    || self.can_request(context, &(connection, droplet))
+                    || self.can_request(node, fetcher, &(connection, droplet))
             };
             let droplets = claim.iter_droplets(SLICE_DROPLET_COUNT).filter(is_obtainable);
             offers.extend(droplets.map(|droplet| Offer { droplet, source: connection.0, suspicion }));

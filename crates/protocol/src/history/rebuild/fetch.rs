@@ -13,7 +13,10 @@ use super::plan::PeelPlan;
 use super::progress::{ProgressWatch, is_drawn_or_proven};
 use super::select::{Selection, SymbolClaim};
 use crate::fetch::{Need, Priority, Requester};
-use crate::state::context::Context;
+use crate::peers::Peering;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
+use crate::wire::event::Actions;
 use crate::wire::ids::{ConnectionId, RequestId};
 use crate::wire::job::Job;
 use crate::wire::message::Request;
@@ -92,16 +95,16 @@ pub(super) struct EpochFetch {
 }
 
 impl EpochFetch {
-    pub(super) fn new(context: &Context, summary: EpochSummary) -> Self {
-        let symbol_count = context.config.coding.symbol_count;
+    pub(super) fn new(node: &NodeState, fetcher: &Fetcher, summary: EpochSummary) -> Self {
+        let symbol_count = node.config.coding.symbol_count;
         let mut fetch = Self {
             epoch: summary.index,
             symbol_bytes: summary.body_bytes.div_ceil(symbol_count.into()),
             symbol_count,
             is_open: false,
             is_on_disk: false,
-            encoded_slice: (!context.local.has_slice(summary.index)).then_some(context.slice),
-            plan: PeelPlan::new(context.create_graph(&summary)),
+            encoded_slice: (!node.local.has_slice(summary.index)).then_some(node.slice),
+            plan: PeelPlan::new(node.create_graph(&summary)),
             offers: Offers::default(),
             symbol_offers: BTreeMap::new(),
             allowance_bytes: 0,
@@ -115,9 +118,9 @@ impl EpochFetch {
             is_idle: false,
             is_stalled: false,
             progress: ProgressWatch::default(),
-            progress_at: context.get_time(),
+            progress_at: node.get_time(),
         };
-        context.peers.iter().for_each(|(connection, _)| fetch.update_holder(context, connection));
+        fetcher.peers.iter().for_each(|(connection, _)| fetch.update_holder(fetcher, connection));
         fetch
     }
 
@@ -157,27 +160,27 @@ impl EpochFetch {
 
     /// Whether the decoder must start again. It frees a droplet only by verifying it, so a succession of liars
     /// would grow that of a stalled epoch without limit.
-    pub(super) fn has_excess_retained(&self, context: &Context) -> bool {
+    pub(super) fn has_excess_retained(&self, fetcher: &Fetcher) -> bool {
         let max_count = MAX_DEPARTED_RETAINED_FACTOR * usize::from(self.symbol_count);
         let departed =
-            self.retained_counts.iter().filter(|(connection, _)| context.peers.get(**connection).is_none());
+            self.retained_counts.iter().filter(|(connection, _)| fetcher.peers.get(**connection).is_none());
         self.retained_count > max_count
             && departed.map(|(_, &count)| count as usize).sum::<usize>() > max_count
     }
 
     /// Counts the time since the last tick against the deadline, if `may_wait` and the epoch waits only for peers.
-    pub(super) fn update_stall(&mut self, context: &Context, may_wait: bool) {
+    pub(super) fn update_stall(&mut self, node: &NodeState, fetcher: &Fetcher, may_wait: bool) {
         // Requests to new inbound keys can fill the link's window while nothing arrives.
         let has_only_unproven_requests = || {
             let requested = self.attempts.iter().filter(|(_, attempt)| {
-                matches!(attempt.stage, Stage::Requested(id) if context.requests.get(id).is_some_and(|pending| !pending.is_expired))
+                matches!(attempt.stage, Stage::Requested(id) if fetcher.requests.get(id).is_some_and(|pending| !pending.is_expired))
             });
-            let mut sources = requested.filter_map(|(source, _)| context.peers.get(source.0)).peekable();
+            let mut sources = requested.filter_map(|(source, _)| fetcher.peers.get(source.0)).peekable();
             sources.peek().is_some() && !sources.any(is_drawn_or_proven)
         };
-        let is_waiting = may_wait && (self.has_capacity(context) || has_only_unproven_requests());
-        let timeout = context.requests.get_progress_timeout(&context.peers, self.symbol_bytes);
-        self.progress.update(context.get_time(), is_waiting, self.elimination.is_solving(), timeout);
+        let is_waiting = may_wait && (self.has_capacity(node, fetcher) || has_only_unproven_requests());
+        let timeout = fetcher.requests.get_progress_timeout(&fetcher.peers, self.symbol_bytes);
+        self.progress.update(node.get_time(), is_waiting, self.elimination.is_solving(), timeout);
         self.is_stalled = self.is_idle || self.progress.is_expired;
     }
 
@@ -193,10 +196,10 @@ impl EpochFetch {
     }
 
     /// Applies a peer's announcement or departure.
-    pub(super) fn update_holder(&mut self, context: &Context, connection: ConnectionId) {
-        let claim = context.peers.get(connection).map(|peer| Claim {
+    pub(super) fn update_holder(&mut self, fetcher: &Fetcher, connection: ConnectionId) {
+        let claim = fetcher.peers.get(connection).map(|peer| Claim {
             slice: peer.has_slice(self.epoch).then_some(peer.announcement.slice),
-            repair_droplets: context.repair_lists.get_droplets(self.epoch, connection).to_vec(),
+            repair_droplets: fetcher.repair_lists.get_droplets(self.epoch, connection).to_vec(),
         });
         if claim.as_ref().is_none_or(|claim| claim.slice.is_some()) {
             self.symbol_offers.remove(&connection);
@@ -221,7 +224,9 @@ impl EpochFetch {
     /// Returns `false`, and requests nothing, if the droplet is a sum of members or the engine declines it.
     pub(super) fn start_attempt(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         (connection, index): (ConnectionId, DropletIndex),
         symbol: Option<SymbolIndex>,
         role: Role,
@@ -232,11 +237,11 @@ impl EpochFetch {
         let droplet = self.plan.get_id(index);
         let request = Request::Droplet { epoch: self.epoch, droplet };
         let need = Need::new(Requester::Rebuild, Priority::Bulk, request, self.symbol_bytes);
-        let Some(id) = context.get_engine().fetch_from(need, connection) else {
+        let Some(id) = fetcher.get_engine(node, actions).fetch_from(need, connection) else {
             self.selection.is_plan_current = false;
             return false;
         };
-        context.peers.get(connection).inspect(|peer| self.progress.record_request(peer));
+        fetcher.peers.get(connection).inspect(|peer| self.progress.record_request(peer));
         if let Some(claim) = symbol.and_then(|symbol| self.selection.claims.get_mut(usize::from(symbol))) {
             *claim = SymbolClaim { is_shared: droplet.get_symbol().is_some(), ..SymbolClaim::default() };
         }
@@ -266,30 +271,42 @@ impl EpochFetch {
         Some(attempt)
     }
 
-    pub(super) fn start_decode(&mut self, context: &mut Context, source: Source, payload: Buffer) {
+    pub(super) fn start_decode(
+        &mut self,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+        source: Source,
+        payload: Buffer,
+    ) {
         let (connection, droplet) = source;
         self.attempts.entry(source).and_modify(|attempt| attempt.stage = Stage::Decoding);
-        if let Some(peer) = context.peers.get_mut(connection) {
+        if let Some(peer) = fetcher.peers.get_mut(connection) {
             peer.start_verification();
         }
-        context.decoding_count += 1;
-        context.actions.run_job(Job::Decode { epoch: self.epoch, droplet, source: connection, payload });
+        fetcher.decoding_count += 1;
+        actions.run_job(Job::Decode { epoch: self.epoch, droplet, source: connection, payload });
     }
 
-    pub(super) fn apply_event(&mut self, context: &mut Context, event: &DecodeEvent) {
+    pub(super) fn apply_event(
+        &mut self,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        event: &DecodeEvent,
+    ) {
         match *event {
             DecodeEvent::Resolved { symbol, origin } => {
                 self.plan.mark_verified(symbol);
-                self.progress_at = context.get_time();
-                let sender = origin.and_then(|(_, source)| context.peers.get(ConnectionId(source)));
+                self.progress_at = node.get_time();
+                let sender = origin.and_then(|(_, source)| fetcher.peers.get(ConnectionId(source)));
                 let known_count = usize::from(self.symbol_count) - self.plan.get_graph().get_unknown_count();
                 self.progress.record_symbol(sender, known_count);
                 if let Some((droplet, source)) = origin {
-                    self.credit_source(context, (ConnectionId(source), droplet), self.symbol_bytes);
+                    self.credit_source(peering, fetcher, (ConnectionId(source), droplet), self.symbol_bytes);
                 }
             }
             DecodeEvent::Redundant { droplet, source } => {
-                self.credit_source(context, (ConnectionId(source), droplet), 0)
+                self.credit_source(peering, fetcher, (ConnectionId(source), droplet), 0)
             }
             DecodeEvent::Rejected { droplet, source } => {
                 self.fail_attempt(&(ConnectionId(source), droplet));
@@ -305,27 +322,38 @@ impl EpochFetch {
                 }
                 *self.retained_counts.entry(ConnectionId(source)).or_default() += 1;
                 self.retained_count += 1;
-                if let Some(sender) = context.peers.get(ConnectionId(source)) {
+                if let Some(sender) = fetcher.peers.get(ConnectionId(source)) {
                     self.progress.record_retained(sender);
                 }
             }
         }
     }
 
-    fn credit_source(&mut self, context: &mut Context, source: Source, byte_count: u64) {
+    fn credit_source(
+        &mut self,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        source: Source,
+        byte_count: u64,
+    ) {
         let was_member = self.remove_attempt(&source).is_some_and(|attempt| attempt.role == Role::Member);
         self.selection.is_plan_current &= was_member || !self.elimination.tracks_rank();
-        context.credit_peer(source.0, byte_count);
+        fetcher.credit_peer(peering, source.0, byte_count);
         self.verified_sources.push(source);
     }
 
     /// Cancels the requests that `is_obsolete` accepts.
-    pub(super) fn cancel_requests(&self, context: &mut Context, is_obsolete: impl Fn(&Attempt) -> bool) {
+    pub(super) fn cancel_requests(
+        &self,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+        is_obsolete: impl Fn(&Attempt) -> bool,
+    ) {
         for attempt in self.attempts.values() {
             if let Stage::Requested(id) = attempt.stage
                 && is_obsolete(attempt)
             {
-                context.requests.cancel(id, &mut context.actions);
+                fetcher.requests.cancel(id, actions);
             }
         }
     }

@@ -3,7 +3,8 @@
 use super::crowd::Crowd;
 use super::fetch::Role;
 use crate::fetch::Peer;
-use crate::state::context::Context;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
 use crate::wire::ids::ConnectionId;
 
 /// A peer that has proven nothing may never answer, so its expected time is multiplied by this.
@@ -44,9 +45,14 @@ pub(super) struct Holders {
 }
 
 impl Holders {
-    pub(super) fn get<'a>(&'a self, context: &'a Context, connection: ConnectionId) -> Option<Holder<'a>> {
-        let peer = context.peers.get(connection)?;
-        let (now, typical_s) = (context.get_time(), context.peers.typical.get_latency_s(self.droplet_bytes));
+    pub(super) fn get<'a>(
+        &'a self,
+        node: &'a NodeState,
+        fetcher: &'a Fetcher,
+        connection: ConnectionId,
+    ) -> Option<Holder<'a>> {
+        let peer = fetcher.peers.get(connection)?;
+        let (now, typical_s) = (node.get_time(), fetcher.peers.typical.get_latency_s(self.droplet_bytes));
         let (role, time_factor) =
             if peer.is_reliable(now) { (Role::Member, 1.0) } else { (Role::Tentative, UNPROVEN_TIME_FACTOR) };
         let finish_s = time_factor * peer.estimate_finish_s(now, self.droplet_bytes);
@@ -66,14 +72,18 @@ impl Holders {
         })
     }
 
-    pub(super) fn rank_peers(&mut self, context: &Context) {
-        let holders = context.peers.iter().filter_map(|(connection, _)| self.get(context, connection));
+    pub(super) fn rank_peers(&mut self, node: &NodeState, fetcher: &Fetcher) {
+        let holders = fetcher.peers.iter().filter_map(|(connection, _)| self.get(node, fetcher, connection));
         self.ranking = holders.map(|holder| (holder.finish_s, holder.connection, holder.is_free)).collect();
         self.ranking.sort_unstable_by(|left, right| left.0.total_cmp(&right.0));
     }
 
-    pub(super) fn iter_fastest_first<'a>(&'a self, context: &'a Context) -> impl Iterator<Item = Holder<'a>> {
-        self.ranking.iter().filter_map(|&(_, connection, _)| self.get(context, connection))
+    pub(super) fn iter_fastest_first<'a>(
+        &'a self,
+        node: &'a NodeState,
+        fetcher: &'a Fetcher,
+    ) -> impl Iterator<Item = Holder<'a>> {
+        self.ranking.iter().filter_map(|&(_, connection, _)| self.get(node, fetcher, connection))
     }
 
     /// The peers that were free at the last tick, and would have delivered within `deadline_s`.

@@ -23,8 +23,11 @@ use self::progress::ProgressWatch;
 use crate::fetch::PendingRequest;
 pub(crate) use crate::memory::MAX_OPEN_EPOCHS;
 use crate::memory::get_max_unverified_count;
-use crate::state::context::Context;
+use crate::peers::Peering;
+use crate::state::fetcher::Fetcher;
 use crate::state::holders::record_rebuild;
+use crate::state::node::NodeState;
+use crate::wire::event::Actions;
 use crate::wire::ids::ConnectionId;
 use crate::wire::job::{LocalError, OpenedDecoder};
 use crate::wire::message::Request;
@@ -67,9 +70,9 @@ impl Rebuild {
     }
 
     /// The first epoch that is complete here, partly raw, and not proven saved.
-    pub(crate) fn find_unproven_partial_epoch(&self, context: &Context) -> Option<u64> {
-        (context.local.iter_partial_raw_epochs())
-            .find(|&epoch| self.is_complete(epoch) && context.get_proof(epoch).is_none())
+    pub(crate) fn find_unproven_partial_epoch(&self, node: &NodeState) -> Option<u64> {
+        (node.local.iter_partial_raw_epochs())
+            .find(|&epoch| self.is_complete(epoch) && node.get_proof(epoch).is_none())
     }
 
     /// Whether every symbol of the epoch is verified and in its decoder.
@@ -105,8 +108,8 @@ impl Rebuild {
     }
 
     /// Applies a peer's announcement or departure.
-    pub(crate) fn update_holder(&mut self, context: &Context, connection: ConnectionId) {
-        self.fetches.values_mut().for_each(|fetch| fetch.update_holder(context, connection));
+    pub(crate) fn update_holder(&mut self, fetcher: &Fetcher, connection: ConnectionId) {
+        self.fetches.values_mut().for_each(|fetch| fetch.update_holder(fetcher, connection));
     }
 
     fn find_owner(&mut self, pending: &PendingRequest) -> Option<(&mut EpochFetch, Source)> {
@@ -118,12 +121,15 @@ impl Rebuild {
 
     pub(crate) fn handle_response(
         &mut self,
-        context: &mut Context,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         pending: &PendingRequest,
         payload: Buffer,
     ) {
         match self.find_owner(pending) {
-            Some((fetch, source)) if !fetch.is_complete() => fetch.start_decode(context, source, payload),
+            Some((fetch, source)) if !fetch.is_complete() => {
+                fetch.start_decode(fetcher, actions, source, payload)
+            }
             Some((fetch, source)) => fetch.fail_attempt(&source),
             None => {}
         }
@@ -141,7 +147,8 @@ impl Rebuild {
 
     pub(crate) fn handle_opened(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
         epoch: u64,
         result: Result<OpenedDecoder, LocalError>,
     ) {
@@ -155,20 +162,23 @@ impl Rebuild {
             (Err(error), _) => {
                 self.fetches.remove(&epoch);
                 self.epoch_failures.push((epoch, error.clone()));
-                self.retry_at = context.record_local_error(error);
+                self.retry_at = fetcher.record_local_error(node, error);
             }
         }
     }
 
     pub(crate) fn handle_decoded(
         &mut self,
-        context: &mut Context,
+        node: &mut NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         epoch: u64,
         (source, droplet): (ConnectionId, DropletId),
         events: &[DecodeEvent],
     ) {
-        context.decoding_count -= 1;
-        if let Some(peer) = context.peers.get_mut(source) {
+        fetcher.decoding_count -= 1;
+        if let Some(peer) = fetcher.peers.get_mut(source) {
             peer.end_verification();
         }
         if let Some(fetch) = self.get_open_fetch(epoch).filter(|fetch| fetch.is_complete()) {
@@ -178,32 +188,35 @@ impl Rebuild {
         if droplet.get_symbol().is_some() {
             self.free_joiners.push(source);
         }
-        self.apply_events(context, epoch, events);
+        self.apply_events(node, peering, fetcher, actions, epoch, events);
     }
 
     pub(crate) fn handle_solved(
         &mut self,
-        context: &mut Context,
+        node: &mut NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         epoch: u64,
         result: Result<SolveResult, LocalError>,
     ) {
         let result = match result {
             Ok(result) => result,
-            Err(error) => return self.handle_decoder_failure(context, epoch, error),
+            Err(error) => return self.handle_decoder_failure(node, fetcher, actions, epoch, error),
         };
         self.get_open_fetch(epoch).into_iter().for_each(|fetch| fetch.progress.record_solver_run());
-        self.apply_events(context, epoch, &result.events);
+        self.apply_events(node, peering, fetcher, actions, epoch, &result.events);
         let Some(fetch) = self.get_open_fetch(epoch) else { return };
         if !fetch.is_complete()
             && (!result.needed.is_empty() || fetch.progress.is_expired)
             && fetch.retained_count + result.needed.len() > get_max_unverified_count(fetch.symbol_count)
         {
-            return self.restart_fetch(context, epoch);
+            return self.restart_fetch(fetcher, actions, epoch);
         }
         if result.events.is_empty() && result.needed.is_empty() {
             fetch.progress.record_exhausted_search();
         }
-        fetch.elimination.handle_solved(context.get_time(), !result.events.is_empty(), result.needed);
+        fetch.elimination.handle_solved(node.get_time(), !result.events.is_empty(), result.needed);
     }
 
     /// The fetch that decoder outcomes belong to. Those that precede `DecoderOpened` are from an earlier
@@ -212,25 +225,33 @@ impl Rebuild {
         self.fetches.get_mut(&epoch).filter(|fetch| fetch.is_open)
     }
 
-    fn apply_events(&mut self, context: &mut Context, epoch: u64, events: &[DecodeEvent]) {
+    fn apply_events(
+        &mut self,
+        node: &mut NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+        epoch: u64,
+        events: &[DecodeEvent],
+    ) {
         for event in events {
             if let DecodeEvent::Resolved { origin: Some((droplet, source)), .. } = *event {
-                self.holders.crowd.record_symbol(context.get_time(), ConnectionId(source), droplet);
+                self.holders.crowd.record_symbol(node.get_time(), ConnectionId(source), droplet);
             }
             if let DecodeEvent::Rejected { droplet, source } = *event {
                 let byte_count = self.fetches.get(&epoch).map_or(0, |fetch| fetch.symbol_bytes);
-                if context.peers.get(ConnectionId(source)).is_some_and(|peer| peer.count_address_lies() > 0) {
+                if fetcher.peers.get(ConnectionId(source)).is_some_and(|peer| peer.count_address_lies() > 0) {
                     self.repeated_lie_bytes += byte_count;
                 }
-                context.blame_droplet_sender(ConnectionId(source), epoch, droplet);
+                fetcher.blame_droplet_sender(node, peering, actions, ConnectionId(source), epoch, droplet);
             }
         }
         let Some(fetch) = self.get_open_fetch(epoch).filter(|fetch| !fetch.is_complete()) else { return };
-        events.iter().for_each(|event| fetch.apply_event(context, event));
+        events.iter().for_each(|event| fetch.apply_event(node, peering, fetcher, event));
         if fetch.is_complete() {
             (fetch.is_stalled, fetch.is_idle) = (false, false);
-            fetch.cancel_requests(context, |_| true);
-            record_rebuild(context, epoch, &fetch.verified_sources);
+            fetch.cancel_requests(fetcher, actions, |_| true);
+            record_rebuild(node, peering, fetcher, actions, epoch, &fetch.verified_sources);
             self.failure_delay = Duration::ZERO;
         }
     }

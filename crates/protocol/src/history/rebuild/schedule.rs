@@ -4,7 +4,9 @@ use super::fetch::{EpochFetch, Role, Stage};
 use super::{MAX_OPEN_EPOCHS, Rebuild};
 use crate::fetch::{LAG_MARGIN_S, Lateness};
 use crate::history::streams::Streams;
-use crate::state::context::Context;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
+use crate::wire::event::Actions;
 use crate::wire::job::Job;
 
 /// No lookahead is opened while this many are complete and wait for a consumer or the disk. Running further ahead
@@ -37,27 +39,30 @@ impl Rebuild {
     /// that has no memory.
     pub(crate) fn poll(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         epochs: &[u64],
         disk_epoch: Option<u64>,
         streams: &Streams,
         is_tick: bool,
     ) {
-        self.close_unneeded_fetches(context, epochs, disk_epoch);
-        let active_epochs = self.divide_memory(context, epochs, disk_epoch, streams);
+        self.close_unneeded_fetches(node, fetcher, actions, epochs, disk_epoch);
+        let active_epochs = self.divide_memory(node, fetcher, actions, epochs, disk_epoch, streams);
         let Some(first_epoch) = active_epochs.first() else { return };
         if is_tick {
             self.holders.droplet_bytes = self.fetches[first_epoch].symbol_bytes;
             self.holders.may_ask_lying_addresses =
-                self.repeated_lie_bytes <= context.verified_bytes / VERIFIED_BYTES_PER_LIE_BYTE;
-            self.holders.crowd.update_division(context, &self.fetches[first_epoch]);
-            self.holders.rank_peers(context);
+                self.repeated_lie_bytes <= fetcher.verified_bytes / VERIFIED_BYTES_PER_LIE_BYTE;
+            self.holders.crowd.update_division(node, fetcher, &self.fetches[first_epoch]);
+            self.holders.rank_peers(node, fetcher);
         }
-        let fast_s = context.peers.fast.get_latency_s(self.holders.droplet_bytes);
-        let hedge_s = if is_tick { estimate_hedge_time_s(context, self.holders.droplet_bytes) } else { 0.0 };
-        let typical_s = context.peers.typical.get_latency_s(self.holders.droplet_bytes);
+        let fast_s = fetcher.peers.fast.get_latency_s(self.holders.droplet_bytes);
+        let hedge_s =
+            if is_tick { estimate_hedge_time_s(node, fetcher, self.holders.droplet_bytes) } else { 0.0 };
+        let typical_s = fetcher.peers.typical.get_latency_s(self.holders.droplet_bytes);
         let max_loaded_s =
-            if is_tick && context.peers.are_loaded() { LOADED_HEDGE_LATENCIES * typical_s } else { 0.0 };
+            if is_tick && fetcher.peers.are_loaded() { LOADED_HEDGE_LATENCIES * typical_s } else { 0.0 };
         let (mut missing_bytes, mut are_earlier_stalled) = (0, true);
         let mut later_bytes: u64 =
             active_epochs.iter().map(|epoch| self.fetches[epoch].count_requestable_bytes()).sum();
@@ -67,33 +72,42 @@ impl Rebuild {
             later_bytes -= fetch.count_requestable_bytes();
             if is_tick {
                 missing_bytes += fetch.get_missing_bytes();
-                let due_s = context.requests.estimate_transfer_time_s(missing_bytes);
-                let slack_s = context.requests.estimate_transfer_time_s(later_bytes);
-                let attainable_s = context.requests.estimate_attainable_time_s(missing_bytes);
+                let due_s = fetcher.requests.estimate_transfer_time_s(missing_bytes);
+                let slack_s = fetcher.requests.estimate_transfer_time_s(later_bytes);
+                let attainable_s = fetcher.requests.estimate_attainable_time_s(missing_bytes);
                 let late_s = LATE_DEADLINE_FACTOR * attainable_s + LATE_SLACK_FRACTION * slack_s + hedge_s;
                 let late_s =
                     (late_s + max_loaded_s.min(LOADED_DEADLINE_FACTOR * attainable_s) + LAG_MARGIN_S)
-                        .max(fetch.estimate_replaced_time_s(context) / MAX_REPLACED_LINK_SHARE);
+                        .max(fetch.estimate_replaced_time_s(fetcher) / MAX_REPLACED_LINK_SHARE);
                 fetch.request_symbols(
-                    context,
+                    node,
+                    fetcher,
+                    actions,
                     &self.holders,
                     &Vec::from_iter(fetch.symbol_offers.keys().copied()),
                 );
-                fetch.compare_methods(context);
-                fetch.review_plan(context, &self.holders, DEADLINE_FRACTION * due_s + fast_s, late_s);
-                fetch.is_idle = fetch.has_capacity(context)
+                fetch.compare_methods(node, fetcher);
+                fetch.review_plan(
+                    node,
+                    fetcher,
+                    actions,
+                    &self.holders,
+                    DEADLINE_FRACTION * due_s + fast_s,
+                    late_s,
+                );
+                fetch.is_idle = fetch.has_capacity(node, fetcher)
                     && !self.holders.crowd.is_divided()
                     && !fetch.selection.has_candidate
-                    && !fetch.has_live_attempt(context);
+                    && !fetch.has_live_attempt(node, fetcher);
                 // Until the earlier epochs stall, a later one may wait for holders that work on those.
-                fetch.update_stall(context, are_earlier_stalled && !self.holders.crowd.is_divided());
+                fetch.update_stall(node, fetcher, are_earlier_stalled && !self.holders.crowd.is_divided());
                 are_earlier_stalled &= fetch.is_stalled;
             } else {
-                fetch.request_symbols(context, &self.holders, &free_joiners);
-                fetch.request_droplets(context, &self.holders);
+                fetch.request_symbols(node, fetcher, actions, &self.holders, &free_joiners);
+                fetch.request_droplets(node, fetcher, actions, &self.holders);
             }
-            fetch.advance_solver(context);
-            self.is_peer_limited = fetch.has_capacity(context);
+            fetch.advance_solver(node, fetcher, actions);
+            self.is_peer_limited = fetch.has_capacity(node, fetcher);
         }
     }
 
@@ -103,33 +117,34 @@ impl Rebuild {
     /// the closed decoders are freed.
     fn divide_memory(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        fetcher: &Fetcher,
+        actions: &mut Actions,
         epochs: &[u64],
         disk_epoch: Option<u64>,
         streams: &Streams,
     ) -> Vec<u64> {
         let mut committed_bytes: u64 = self.fetches.values().map(EpochFetch::get_resident_bytes).sum();
-        committed_bytes += context.slice_backlog.count_bytes();
+        committed_bytes += node.slice_backlog.count_bytes();
         committed_bytes += self.closing.iter().map(|(_, byte_count)| byte_count).sum::<u64>();
         let mut active_epochs = Vec::new();
-        let is_store_ready =
-            self.retry_at <= context.get_time() && !context.slice_backlog.is_full(&context.config);
+        let is_store_ready = self.retry_at <= node.get_time() && !node.slice_backlog.is_full(&node.config);
         let mut may_open = self.iter_complete_epochs().count() < MAX_WAITING_EPOCHS;
         for (position, &epoch) in epochs.iter().enumerate() {
-            let free_bytes = context.config.decode_budget_bytes.saturating_sub(committed_bytes);
+            let free_bytes = node.config.decode_budget_bytes.saturating_sub(committed_bytes);
             let is_unlimited = position == 0 && self.closing.is_empty();
             let Some(fetch) = self.fetches.get_mut(&epoch) else {
                 // Raw bodies become symbols as soon as the decoder opens.
-                let has_bodies = context.local.get_raw_epochs().contains(&epoch);
+                let has_bodies = node.local.get_raw_epochs().contains(&epoch);
                 let initial_bytes =
-                    context.local.get_epoch(epoch).filter(|_| has_bodies).map_or(0, |epoch| epoch.body_bytes);
+                    node.local.get_epoch(epoch).filter(|_| has_bodies).map_or(0, |epoch| epoch.body_bytes);
                 // The complete epochs may wait for another consumer, which need never read them.
-                let is_due = may_open || streams.is_epoch_next(&context.local, epoch);
+                let is_due = may_open || streams.is_epoch_next(&node.local, epoch);
                 let is_on_disk = disk_epoch == Some(epoch);
                 let has_capacity =
                     self.fetches.len() < MAX_OPEN_EPOCHS && (is_on_disk || free_bytes > initial_bytes);
                 if is_store_ready && (is_unlimited || is_due && has_capacity) {
-                    self.open_fetch(context, epoch, is_on_disk);
+                    self.open_fetch(node, fetcher, actions, epoch, is_on_disk);
                 }
                 may_open = false;
                 continue;
@@ -153,25 +168,32 @@ impl Rebuild {
         self.fetches.get(&epoch).is_some_and(|fetch| fetch.is_on_disk)
     }
 
-    fn open_fetch(&mut self, context: &mut Context, epoch: u64, is_on_disk: bool) {
-        let Some(&summary) = context.local.get_epoch(epoch) else { return };
-        let fetch = EpochFetch { is_on_disk, ..EpochFetch::new(context, summary) };
+    fn open_fetch(
+        &mut self,
+        node: &NodeState,
+        fetcher: &Fetcher,
+        actions: &mut Actions,
+        epoch: u64,
+        is_on_disk: bool,
+    ) {
+        let Some(&summary) = node.local.get_epoch(epoch) else { return };
+        let fetch = EpochFetch { is_on_disk, ..EpochFetch::new(node, fetcher, summary) };
         let slice = fetch.encoded_slice;
         let job = if is_on_disk {
             Job::OpenDiskDecoder { epoch, slice }
         } else {
             Job::OpenDecoder { epoch, slice }
         };
-        context.actions.run_job(job);
+        actions.run_job(job);
         self.fetches.insert(epoch, fetch);
     }
 }
 
 /// The remaining time below which no request is replaced.
-fn estimate_hedge_time_s(context: &Context, droplet_bytes: u64) -> f64 {
-    let reliable = context.peers.iter().filter(|(_, peer)| peer.is_reliable(context.get_time()));
+fn estimate_hedge_time_s(node: &NodeState, fetcher: &Fetcher, droplet_bytes: u64) -> f64 {
+    let reliable = fetcher.peers.iter().filter(|(_, peer)| peer.is_reliable(node.get_time()));
     let bounds_s = reliable.map(|(_, peer)| BEST_PEER_LATENCIES * peer.speed.get_latency_s(droplet_bytes));
-    bounds_s.fold(context.peers.fast.get_latency_s(droplet_bytes), f64::min)
+    bounds_s.fold(fetcher.peers.fast.get_latency_s(droplet_bytes), f64::min)
 }
 
 impl EpochFetch {
@@ -180,8 +202,8 @@ impl EpochFetch {
         self.get_total_bytes().min(self.allowance_bytes).saturating_sub(self.get_used_bytes())
     }
 
-    fn estimate_replaced_time_s(&self, context: &Context) -> f64 {
-        context.requests.estimate_link_time_s(self.attempts.values().filter_map(|attempt| {
+    fn estimate_replaced_time_s(&self, fetcher: &Fetcher) -> f64 {
+        fetcher.requests.estimate_link_time_s(self.attempts.values().filter_map(|attempt| {
             match (attempt.role, attempt.stage) {
                 (Role::Replaceable, Stage::Requested(id)) => Some(id),
                 _ => None,
@@ -190,12 +212,12 @@ impl EpochFetch {
     }
 
     /// Whether a droplet is with the decoder, or is expected to arrive.
-    fn has_live_attempt(&self, context: &Context) -> bool {
-        let max_remaining_s = MAX_WAIT_S + context.peers.typical.get_latency_s(self.symbol_bytes);
+    fn has_live_attempt(&self, node: &NodeState, fetcher: &Fetcher) -> bool {
+        let max_remaining_s = MAX_WAIT_S + fetcher.peers.typical.get_latency_s(self.symbol_bytes);
         self.attempts.values().any(|attempt| match attempt.stage {
-            Stage::Requested(id) => context.requests.get(id).is_some_and(|pending| {
+            Stage::Requested(id) => fetcher.requests.get(id).is_some_and(|pending| {
                 pending.lateness != Lateness::Overdue
-                    && pending.estimate_remaining_s(context.get_time()) < max_remaining_s
+                    && pending.estimate_remaining_s(node.get_time()) < max_remaining_s
             }),
             stage => stage == Stage::Decoding,
         })

@@ -12,7 +12,9 @@ use rand::RngExt;
 use super::fetch::{EpochFetch, Role, Stage};
 use super::holders::{Holder, Holders};
 use crate::fetch::{HEDGE_TIME_FRACTION, Lateness};
-use crate::state::context::Context;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
+use crate::wire::event::Actions;
 use crate::wire::ids::ConnectionId;
 
 /// No droplet is requested while more bytes than this wait for a decoder. A longer queue leaves the CPU
@@ -72,23 +74,25 @@ struct Candidate {
 
 impl EpochFetch {
     /// Whether the link's window, the decoders' queue and the memory admit another droplet.
-    pub(super) fn has_capacity(&self, context: &Context) -> bool {
-        context.requests.has_capacity()
-            && context.decoding_count.saturating_sub(1) * self.symbol_bytes
-                < MAX_DECODING_BYTES.min(context.config.decode_budget_bytes / 4 + 1)
+    pub(super) fn has_capacity(&self, node: &NodeState, fetcher: &Fetcher) -> bool {
+        fetcher.requests.has_capacity()
+            && fetcher.decoding_count.saturating_sub(1) * self.symbol_bytes
+                < MAX_DECODING_BYTES.min(node.config.decode_budget_bytes / 4 + 1)
             && self.get_used_bytes() < self.allowance_bytes
-            && (!self.is_on_disk || self.get_resident_bytes() <= context.config.read_budget_bytes)
+            && (!self.is_on_disk || self.get_resident_bytes() <= node.config.read_budget_bytes)
     }
 
     /// Takes the requests that would end after `late_s` out of the plan, and reconsiders every free peer.
     pub(super) fn review_plan(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         holders: &Holders,
         deadline_s: f64,
         late_s: f64,
     ) {
-        self.update_roles(context, late_s);
+        self.update_roles(node, fetcher, late_s);
         self.selection.has_candidate = false;
         if !std::mem::replace(&mut self.selection.is_plan_current, true) {
             self.plan.clear_members(self.elimination.tracks_rank());
@@ -103,14 +107,14 @@ impl EpochFetch {
         }
         self.selection.free_holders.clear();
         while !self.plan.is_complete() {
-            self.restart_selection(context, holders, deadline_s);
+            self.restart_selection(node, fetcher, holders, deadline_s);
             let may_unblock = self.selection.may_unblock;
-            self.request_droplets(context, holders);
+            self.request_droplets(node, fetcher, actions, holders);
             if may_unblock == self.selection.may_unblock {
                 break;
             }
         }
-        self.cancel_requests(context, |attempt| match attempt.role {
+        self.cancel_requests(fetcher, actions, |attempt| match attempt.role {
             _ if !holders.crowd.is_own(self.plan.get_id(attempt.index)) && !self.elimination.is_busy() => {
                 true
             }
@@ -121,7 +125,7 @@ impl EpochFetch {
         });
     }
 
-    fn update_roles(&mut self, context: &Context, late_s: f64) {
+    fn update_roles(&mut self, node: &NodeState, fetcher: &Fetcher, late_s: f64) {
         let Selection { claims, is_plan_current, .. } = &mut self.selection;
         claims.clear();
         claims.resize(
@@ -130,11 +134,11 @@ impl EpochFetch {
         );
         for (source, attempt) in &mut self.attempts {
             let pending =
-                if let Stage::Requested(id) = attempt.stage { context.requests.get(id) } else { None };
+                if let Stage::Requested(id) = attempt.stage { fetcher.requests.get(id) } else { None };
             let remaining_s = match pending {
                 Some(pending) if pending.is_expired && self.progress.is_expired => f64::INFINITY,
                 Some(pending) if pending.lateness != Lateness::Overdue => {
-                    pending.estimate_remaining_s(context.get_time())
+                    pending.estimate_remaining_s(node.get_time())
                 }
                 None if attempt.role != Role::Replaceable || attempt.stage == Stage::Decoding => 0.0,
                 _ => f64::INFINITY,
@@ -156,9 +160,9 @@ impl EpochFetch {
     }
 
     /// Sets the deadline to `deadline_s`, or later if no droplet would meet that, and lists the peers that meet it.
-    fn restart_selection(&mut self, context: &Context, holders: &Holders, deadline_s: f64) {
+    fn restart_selection(&mut self, node: &NodeState, fetcher: &Fetcher, holders: &Holders, deadline_s: f64) {
         let (mut earliest_s, mut open_s, mut has_candidate) = (f64::INFINITY, f64::INFINITY, false);
-        for holder in holders.iter_fastest_first(context) {
+        for holder in holders.iter_fastest_first(node, fetcher) {
             let droplets = self.offers.get_droplets(holder.connection).iter();
             for candidate in droplets.filter_map(|&index| self.rate_droplet(&holder, index)) {
                 earliest_s = earliest_s.min(holder.finish_s);
@@ -178,29 +182,36 @@ impl EpochFetch {
     }
 
     /// Requests the cheapest candidates while there is capacity.
-    pub(super) fn request_droplets(&mut self, context: &mut Context, holders: &Holders) {
+    pub(super) fn request_droplets(
+        &mut self,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+        holders: &Holders,
+    ) {
         while !self.selection.claims.is_empty()
             && !self.plan.is_complete()
             && !self.elimination.is_solving()
-            && self.has_capacity(context)
+            && self.has_capacity(node, fetcher)
         {
-            self.add_candidates(context, holders);
+            self.add_candidates(node, fetcher, holders);
             let Some(Reverse((cost, order, index, connection))) = self.selection.candidates.pop() else {
                 return;
             };
-            let Some(holder) = holders.get(context, connection) else { continue };
+            let Some(holder) = holders.get(node, fetcher, connection) else { continue };
             let Some(candidate) = self.rate_requestable(&holder, index) else { continue };
             let role = holder.role;
             if candidate.cost > cost {
                 self.selection.candidates.push(Reverse((candidate.cost, order, index, connection)));
-            } else if self.start_attempt(context, (connection, index), candidate.symbol, role) {
+            } else if self.start_attempt(node, fetcher, actions, (connection, index), candidate.symbol, role)
+            {
                 self.selection.may_unblock = false;
             }
         }
     }
 
     /// Rates the droplets that have become useful, and those of the peers that have become free.
-    fn add_candidates(&mut self, context: &mut Context, holders: &Holders) {
+    fn add_candidates(&mut self, node: &NodeState, fetcher: &mut Fetcher, holders: &Holders) {
         let mut rated = Vec::new();
         let of_holders = self
             .selection
@@ -217,7 +228,7 @@ impl EpochFetch {
                 },
             );
         for (connection, indices) in of_holders.chain(changed) {
-            if let Some(holder) = holders.get(context, connection).filter(|holder| holder.is_free) {
+            if let Some(holder) = holders.get(node, fetcher, connection).filter(|holder| holder.is_free) {
                 rated.extend(indices.iter().filter_map(|&index| {
                     Some((self.rate_requestable(&holder, index)?.cost, index, connection))
                 }));
@@ -228,7 +239,7 @@ impl EpochFetch {
         self.selection.candidates.extend(
             rated
                 .into_iter()
-                .map(|(cost, index, connection)| Reverse((cost, context.rng.random(), index, connection))),
+                .map(|(cost, index, connection)| Reverse((cost, fetcher.rng.random(), index, connection))),
         );
     }
 

@@ -13,7 +13,9 @@ use super::Rebuild;
 use super::fetch::{EpochFetch, Role};
 use super::holders::{Holder, Holders};
 use crate::fetch::PendingRequest;
-use crate::state::context::Context;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
+use crate::wire::event::Actions;
 use crate::wire::ids::ConnectionId;
 use crate::wire::message::{Control, Request, SymbolOffer};
 
@@ -25,18 +27,18 @@ const MAX_IDLE_TIME: Duration = Duration::from_secs(2);
 
 impl Rebuild {
     /// Offers the verified symbols of the open epochs to one random peer that lacks some of those epochs.
-    pub(crate) fn offer_symbols(&mut self, context: &mut Context) {
-        if self.fetches.is_empty() || context.get_time() < self.next_offer_at {
+    pub(crate) fn offer_symbols(&mut self, node: &NodeState, fetcher: &mut Fetcher, actions: &mut Actions) {
+        if self.fetches.is_empty() || node.get_time() < self.next_offer_at {
             return;
         }
-        self.next_offer_at = context.get_time() + OFFER_INTERVAL;
+        self.next_offer_at = node.get_time() + OFFER_INTERVAL;
         let fetches =
             || self.fetches.values().filter(|fetch| fetch.get_unknown_bytes() < fetch.get_total_bytes());
         let joiners =
-            context.peers.iter().filter(|(_, peer)| fetches().any(|fetch| !peer.has_slice(fetch.epoch)));
-        let Some((connection, peer)) = joiners.choose(&mut context.rng) else { return };
+            fetcher.peers.iter().filter(|(_, peer)| fetches().any(|fetch| !peer.has_slice(fetch.epoch)));
+        let Some((connection, peer)) = joiners.choose(&mut fetcher.rng) else { return };
         for fetch in fetches().filter(|fetch| !peer.has_slice(fetch.epoch)).take(MAX_OFFERED_EPOCHS) {
-            context.actions.send_control(connection, Control::Symbols(fetch.create_offer()));
+            actions.send_control(connection, Control::Symbols(fetch.create_offer()));
         }
     }
 
@@ -48,16 +50,11 @@ impl Rebuild {
     }
 
     /// Replaces a peer's previous offer for the epoch.
-    pub(crate) fn handle_offer(
-        &mut self,
-        context: &mut Context,
-        connection: ConnectionId,
-        offer: &SymbolOffer,
-    ) {
+    pub(crate) fn handle_offer(&mut self, fetcher: &Fetcher, connection: ConnectionId, offer: &SymbolOffer) {
         let Some(fetch) = self.get_open_fetch(offer.epoch).filter(|fetch| !fetch.is_complete()) else {
             return;
         };
-        if context.peers.get(connection).is_some() {
+        if fetcher.peers.get(connection).is_some() {
             let is_offered = |symbol: &usize| {
                 offer.bitmap.get(symbol / 8).is_some_and(|byte| byte >> (symbol % 8) & 1 == 1)
             };
@@ -83,23 +80,25 @@ impl EpochFetch {
     /// Requests offered symbols from each of `joiners` until it is busy.
     pub(super) fn request_symbols(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         holders: &Holders,
         joiners: &[ConnectionId],
     ) {
-        let is_idle = context.get_time() > self.progress_at + MAX_IDLE_TIME;
+        let is_idle = node.get_time() > self.progress_at + MAX_IDLE_TIME;
         for &connection in joiners {
-            let random_mask = context.rng.random();
+            let random_mask = fetcher.rng.random();
             while !self.elimination.is_solving()
-                && self.has_capacity(context)
-                && let Some(holder @ Holder { role, finish_s, .. }) = holders.get(context, connection)
+                && self.has_capacity(node, fetcher)
+                && let Some(holder @ Holder { role, finish_s, .. }) = holders.get(node, fetcher, connection)
                 && (holder.is_free && !holder.is_last_resort && (role == Role::Member || !is_idle))
                 && finish_s <= self.selection.deadline_s
                 && let Some(symbol) = self.choose_offered_symbol(&holder, random_mask)
             {
                 let index = self.plan.add_droplet(DropletId::new_symbol(symbol));
                 let role = if holders.crowd.is_divided() { Role::Tentative } else { role };
-                if !self.start_attempt(context, (connection, index), Some(symbol), role) {
+                if !self.start_attempt(node, fetcher, actions, (connection, index), Some(symbol), role) {
                     break;
                 }
             }

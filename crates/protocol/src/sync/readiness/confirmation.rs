@@ -4,7 +4,9 @@
 //! observation of the chain tells the two apart, so only a statement about the time does.
 
 use super::clocks::{PeerClocks, compute_origin_unix_ms};
-use crate::state::context::Context;
+use crate::peers::Peering;
+use crate::state::node::NodeState;
+use crate::wire::event::Actions;
 use crate::wire::ids::Now;
 use crate::wire::job::Job;
 
@@ -23,15 +25,22 @@ impl ClockConfirmation {
     }
 
     /// Records a new confirmation of the local clock, or its lapse. `is_synchronized` is the kernel's confirmation.
-    pub(super) fn review_clock(&mut self, context: &mut Context, clocks: &PeerClocks, is_synchronized: bool) {
-        let now = context.now;
+    pub(super) fn review_clock(
+        &mut self,
+        node: &NodeState,
+        peering: &Peering,
+        actions: &mut Actions,
+        clocks: &PeerClocks,
+        is_synchronized: bool,
+    ) {
+        let now = node.now;
         let local_origin = compute_origin_unix_ms(now, now.unix_ms);
         let was_confirmed = self.is_current(now);
         let is_confirmed = !clocks.is_disputed_by_draw(now, local_origin)
-            && (was_confirmed || is_synchronized || has_quorum(context, now, clocks, local_origin));
+            && (was_confirmed || is_synchronized || has_quorum(peering, now, clocks, local_origin));
         if is_confirmed != was_confirmed {
             self.origin_unix_ms = is_confirmed.then_some(local_origin);
-            context.actions.run_job(Job::SaveClockOrigin(self.origin_unix_ms));
+            actions.run_job(Job::SaveClockOrigin(self.origin_unix_ms));
         }
     }
 
@@ -40,7 +49,8 @@ impl ClockConfirmation {
     /// An estimate that is later than the local clock can decrease, so its confirmation is never recorded.
     pub(super) fn check_estimate(
         &self,
-        context: &Context,
+        node: &NodeState,
+        peering: &Peering,
         now: Now,
         clocks: &PeerClocks,
         origin_unix_ms: i128,
@@ -48,14 +58,14 @@ impl ClockConfirmation {
         if clocks.is_disputed_by_draw(now, origin_unix_ms) {
             return Err("over 40% of the dialed peers report a later time than the local clock");
         }
-        if self.is_current(now) || has_quorum(context, now, clocks, origin_unix_ms) {
+        if self.is_current(now) || has_quorum(peering, now, clocks, origin_unix_ms) {
             return Ok(());
         }
         if clocks.iter_origins(now).next().is_none() {
             return Err("no peer has confirmed the local clock");
         }
-        let is_resolving = context.config.has_seeds && context.peering.is_resolving_seeds();
-        if is_resolving || context.peering.compute_seed_share(|_, _| false).is_some() {
+        let is_resolving = node.config.has_seeds && peering.is_resolving_seeds();
+        if is_resolving || peering.compute_seed_share(|_, _| false).is_some() {
             return Err("neither half of the seeds nor enough dialed peers have confirmed the local clock; \
                         synchronize it, remove retired seeds, or pass --trust-clock");
         }
@@ -68,7 +78,7 @@ impl ClockConfirmation {
     }
 }
 
-fn has_quorum(context: &Context, now: Now, clocks: &PeerClocks, origin_unix_ms: i128) -> bool {
-    clocks.is_confirmed_by_seeds(now, &context.peering, origin_unix_ms)
+fn has_quorum(peering: &Peering, now: Now, clocks: &PeerClocks, origin_unix_ms: i128) -> bool {
+    clocks.is_confirmed_by_seeds(now, peering, origin_unix_ms)
         || clocks.is_confirmed_by_draw(now, origin_unix_ms)
 }

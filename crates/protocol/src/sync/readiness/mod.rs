@@ -17,7 +17,9 @@ use self::confirmation::ClockConfirmation;
 use super::anchor::append_anchor_cause;
 use crate::fetch::Peer;
 use crate::peers::{PeerInfo, Peering};
-use crate::state::context::Context;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
+use crate::wire::event::Actions;
 use crate::wire::ids::Now;
 
 /// A ready node is at most this many blocks behind the true tip.
@@ -86,9 +88,15 @@ impl Readiness {
         }
     }
 
-    pub(crate) fn handle_synchronized_clock(&mut self, context: &mut Context, max_error_ms: u64) {
+    pub(crate) fn handle_synchronized_clock(
+        &mut self,
+        node: &NodeState,
+        peering: &Peering,
+        actions: &mut Actions,
+        max_error_ms: u64,
+    ) {
         let is_synchronized = i128::from(max_error_ms) <= self.get_allowance_ms();
-        self.confirmation.review_clock(context, &self.peer_clocks, is_synchronized);
+        self.confirmation.review_clock(node, peering, actions, &self.peer_clocks, is_synchronized);
     }
 
     fn observe_peer_clock(&mut self, now: Now, peer: &PeerInfo, clock_unix_ms: u64) {
@@ -108,20 +116,26 @@ impl Readiness {
     /// Keeps a node that has just started from being ready until its first peers have announced their tips, and
     /// it has fetched those. One honest peer among them then corrects a slow clock by a certified timestamp.
     /// Returns whether this call ended that wait.
-    pub(crate) fn poll(&mut self, context: &mut Context) -> bool {
-        let now = context.get_time();
+    pub(crate) fn poll(
+        &mut self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
+        actions: &mut Actions,
+    ) -> bool {
+        let now = node.get_time();
         if now >= self.next_review_at {
-            self.confirmation.review_clock(context, &self.peer_clocks, false);
-            self.review_votes(context.now);
+            self.confirmation.review_clock(node, peering, actions, &self.peer_clocks, false);
+            self.review_votes(node.now);
             self.next_review_at = now + REVIEW_INTERVAL;
         }
         let Some(deadline) = &mut self.first_peers_deadline else { return false };
-        let max_next_height = context.local.get_next_height() + MAX_LAG_BLOCKS - CLOCK_ALLOWANCE_BLOCKS;
+        let max_next_height = node.local.get_next_height() + MAX_LAG_BLOCKS - CLOCK_ALLOWANCE_BLOCKS;
         let is_pending =
             |peer: &Peer| peer.announcement.clock_unix_ms == 0 || peer.get_next_height() > max_next_height;
         let has_ended = now < *deadline
-            && !context.peering.is_dialing(now)
-            && !context.peers.iter().any(|(_, peer)| is_pending(peer));
+            && !peering.is_dialing(now)
+            && !fetcher.peers.iter().any(|(_, peer)| is_pending(peer));
         if has_ended {
             *deadline = now;
         }
@@ -152,22 +166,23 @@ impl Readiness {
     /// `delivered` is the last delivered block's height and its timestamp, or a lower bound on that.
     pub(crate) fn check(
         &self,
-        context: &Context,
+        node: &NodeState,
+        peering: &Peering,
         now: Now,
         delivered: Option<(u64, u64)>,
         expects_peers: bool,
     ) -> Result<(), String> {
         let origin_unix_ms = self
-            .check_lag(now, delivered, context.local.get_tip().map(|tip| tip.height))
-            .map_err(|reason| append_anchor_cause(context, reason))?;
+            .check_lag(now, delivered, node.local.get_tip().map(|tip| tip.height))
+            .map_err(|reason| append_anchor_cause(node, reason))?;
         if !expects_peers {
             return Ok(());
         }
         if now.monotonic < self.first_peers_deadline.ok_or("no peer has confirmed the local clock")? {
             return Err("waiting for the tips and clocks of the first peers".to_owned());
         }
-        if !context.config.trusts_clock {
-            self.confirmation.check_estimate(context, now, &self.peer_clocks, origin_unix_ms)?;
+        if !node.config.trusts_clock {
+            self.confirmation.check_estimate(node, peering, now, &self.peer_clocks, origin_unix_ms)?;
         }
         Ok(())
     }

@@ -12,7 +12,8 @@ use rangemap::RangeSet;
 
 use super::MAX_BACKGROUND_COUNT;
 use super::backoff::Backoff;
-use crate::state::context::Context;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
 
 /// The first audit waits this long, so that it does not compete with the start.
 const START_DELAY: Duration = Duration::from_secs(20);
@@ -30,8 +31,8 @@ pub(super) struct ShardAudit {
 }
 
 impl ShardAudit {
-    pub(super) fn poll(&mut self, context: &mut Context, audit_count: u64) {
-        let now = context.get_time();
+    pub(super) fn poll(&mut self, node: &NodeState, fetcher: &mut Fetcher, audit_count: u64) {
+        let now = node.get_time();
         let is_due = self.audit_count != Some(audit_count)
             || !self.failed_intervals.is_empty() && self.backoff.has_elapsed(now);
         if now >= *self.started_at.get_or_insert(now) + START_DELAY && is_due && self.intervals.is_empty() {
@@ -39,7 +40,7 @@ impl ShardAudit {
             if std::mem::take(&mut self.failed_intervals).is_empty() {
                 self.backoff = Backoff::default();
             }
-            self.draw_intervals(context, 1);
+            self.draw_intervals(node, fetcher, 1);
         }
     }
 
@@ -49,21 +50,21 @@ impl ShardAudit {
     }
 
     /// The node has stored pruned certificates of `interval` raw.
-    pub(super) fn record_restoration(&mut self, context: &mut Context, interval: u64) {
+    pub(super) fn record_restoration(&mut self, node: &NodeState, fetcher: &mut Fetcher, interval: u64) {
         if self.failed_intervals.remove(&interval) {
-            self.draw_intervals(context, MAX_BACKGROUND_COUNT);
+            self.draw_intervals(node, fetcher, MAX_BACKGROUND_COUNT);
         }
         self.intervals.remove(interval..interval + 1);
     }
 
-    fn draw_intervals(&mut self, context: &mut Context, count: usize) {
-        let local = &context.local;
+    fn draw_intervals(&mut self, node: &NodeState, fetcher: &mut Fetcher, count: usize) {
+        let local = &node.local;
         let candidates = (0..get_interval(local.get_next_height())).filter(|interval| {
             !local.certificates.get_summary(*interval).get_pruned_heights().is_empty()
                 && !self.intervals.contains(interval)
                 && !self.failed_intervals.contains(interval)
         });
-        let intervals = candidates.sample(&mut context.rng, count);
+        let intervals = candidates.sample(&mut fetcher.rng, count);
         self.intervals.extend(intervals.into_iter().map(|interval| interval..interval + 1));
     }
 }

@@ -7,8 +7,8 @@ use cistern_ledger::Certificate;
 use rangemap::RangeSet;
 
 use crate::history::certificates::run_job;
-use crate::state::context::Context;
 use crate::wire::certificate_job::CertificateJob;
+use crate::wire::event::Actions;
 
 /// The recovered intervals that stay in memory although no stream is about to need them.
 const MAX_IDLE_COUNT: usize = 8;
@@ -40,7 +40,7 @@ impl RecoveryCache {
     /// Returns the bytes that are cached of `interval` now.
     pub(super) fn add_certificates(
         &mut self,
-        context: &mut Context,
+        actions: &mut Actions,
         interval: u64,
         certificates: BTreeMap<u64, Certificate>,
     ) -> u64 {
@@ -50,11 +50,11 @@ impl RecoveryCache {
             certificates.values().fold(byte_count, |sum, certificate| sum + certificate.0.len() as u64);
         self.entries.retain(|entry| entry.interval != interval);
         self.entries.push_front(Entry { interval, heights, byte_count });
-        run_job(context, CertificateJob::Cache { interval, certificates });
+        run_job(actions, CertificateJob::Cache { interval, certificates });
         byte_count
     }
 
-    pub(super) fn evict_idle_entries(&mut self, context: &mut Context, read_intervals: &RangeSet<u64>) {
+    pub(super) fn evict_idle_entries(&mut self, actions: &mut Actions, read_intervals: &RangeSet<u64>) {
         let (mut idle_count, mut idle_bytes) = (0, 0);
         self.entries.retain(|entry| {
             if read_intervals.contains(&entry.interval) {
@@ -63,7 +63,7 @@ impl RecoveryCache {
             (idle_count, idle_bytes) = (idle_count + 1, idle_bytes + entry.byte_count);
             let is_kept = idle_count == 1 || idle_count <= MAX_IDLE_COUNT && idle_bytes <= MAX_IDLE_BYTES;
             if !is_kept {
-                run_job(context, CertificateJob::Evict(entry.interval));
+                run_job(actions, CertificateJob::Evict(entry.interval));
             }
             is_kept
         });

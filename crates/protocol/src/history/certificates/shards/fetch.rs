@@ -9,8 +9,11 @@ use super::Purpose;
 use super::responses::{Responses, Usage};
 use crate::fetch::{Lateness, Need, Priority, Requester};
 use crate::history::certificates::{draw_peers, run_job};
-use crate::state::context::Context;
+use crate::peers::Peering;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
 use crate::wire::certificate_job::{BundleRetention, CertificateJob, IntervalDescription, IntervalReport};
+use crate::wire::event::Actions;
 use crate::wire::ids::ConnectionId;
 use crate::wire::message::Request;
 
@@ -48,49 +51,57 @@ pub(super) struct ShardFetch {
 
 impl ShardFetch {
     pub(super) fn start(
-        context: &mut Context,
+        node: &NodeState,
+        actions: &mut Actions,
         interval: u64,
         purpose: Purpose,
         sample_offset: Option<u8>,
     ) -> Self {
-        run_job(context, CertificateJob::Describe(interval));
+        run_job(actions, CertificateJob::Describe(interval));
         Self {
             interval,
             purpose,
             request: Request::CertificateShards { intervals: interval..interval + 1, sample_offset },
             description: None,
-            responses: Responses::new(context),
+            responses: Responses::new(node),
             needed_heights: HeightMask::default(),
             has_changed: false,
             is_decoding: false,
             decodings: BTreeSet::new(),
             drawn_peers: BTreeSet::new(),
             awaited_peers: Vec::new(),
-            progress_at: context.get_time(),
-            fallback_at: context.get_time(),
+            progress_at: node.get_time(),
+            fallback_at: node.get_time(),
         }
     }
 
-    pub(super) fn add_report(&mut self, context: &Context, source: ConnectionId, report: IntervalReport) {
+    pub(super) fn add_report(
+        &mut self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
+        source: ConnectionId,
+        report: IntervalReport,
+    ) {
         self.drawn_peers.remove(&source);
         self.has_changed = true;
-        if self.responses.add_report(context, source, report, self.needed_heights) {
-            self.progress_at = context.get_time();
+        if self.responses.add_report(peering, fetcher, source, report, self.needed_heights) {
+            self.progress_at = node.get_time();
         }
     }
 
     /// Stops awaiting the peers that have responded, are late or have left.
-    pub(super) fn update_peers(&mut self, context: &Context) {
-        self.responses.remove_closed_connections(context);
-        self.drawn_peers.retain(|&source| context.peers.get(source).is_some());
+    pub(super) fn update_peers(&mut self, node: &NodeState, fetcher: &Fetcher) {
+        self.responses.remove_closed_connections(fetcher);
+        self.drawn_peers.retain(|&source| fetcher.peers.get(source).is_some());
         self.awaited_peers.retain(|&source| {
             // The later requests of a peer lag merely because they are queued.
             let oldest_claim =
-                context.requests.iter_source_claims(Requester::Certificates, source..=source).next();
+                fetcher.requests.iter_source_claims(Requester::Certificates, source..=source).next();
             self.drawn_peers.contains(&source)
                 && oldest_claim.is_none_or(|claim| claim.lateness == Lateness::OnTime && !claim.is_expired)
-                && (context.peers.get(source))
-                    .is_some_and(|peer| peer.is_responsive(context.get_time()) && peer.has_credit())
+                && (fetcher.peers.get(source))
+                    .is_some_and(|peer| peer.is_responsive(node.get_time()) && peer.has_credit())
         });
     }
 
@@ -99,24 +110,24 @@ impl ShardFetch {
         self.description.is_some() && self.awaited_peers.is_empty()
     }
 
-    fn has_expired(&self, context: &Context, started_at: Duration) -> bool {
+    fn has_expired(&self, node: &NodeState, fetcher: &Fetcher, started_at: Duration) -> bool {
         self.description.as_ref().is_some_and(|description| {
             let timeout =
-                context.requests.get_progress_timeout(&context.peers, description.estimate_response_bytes());
-            context.get_time() >= started_at + DIAL_TIME + timeout
+                fetcher.requests.get_progress_timeout(&fetcher.peers, description.estimate_response_bytes());
+            node.get_time() >= started_at + DIAL_TIME + timeout
         })
     }
 
-    pub(super) fn has_failed(&self, context: &Context) -> bool {
-        self.is_round_complete() && self.has_expired(context, self.progress_at)
+    pub(super) fn has_failed(&self, node: &NodeState, fetcher: &Fetcher) -> bool {
+        self.is_round_complete() && self.has_expired(node, fetcher, self.progress_at)
     }
 
     /// Returns whether it is time to ask for raw certificates instead. New peers do not postpone that.
-    pub(super) fn take_fallback(&mut self, context: &Context) -> bool {
-        let is_due =
-            self.is_round_complete() && self.has_expired(context, self.fallback_at.min(self.progress_at));
+    pub(super) fn take_fallback(&mut self, node: &NodeState, fetcher: &Fetcher) -> bool {
+        let is_due = self.is_round_complete()
+            && self.has_expired(node, fetcher, self.fallback_at.min(self.progress_at));
         if is_due {
-            self.fallback_at = context.get_time();
+            self.fallback_at = node.get_time();
         }
         is_due
     }
@@ -124,7 +135,8 @@ impl ShardFetch {
     /// Decodes those of `bundles` whose shards are in memory, and asks the holders of the others again.
     pub(super) fn decode_bundles(
         &mut self,
-        context: &mut Context,
+        fetcher: &Fetcher,
+        actions: &mut Actions,
         mut bundles: Vec<(BundleRoot, BundleRetention)>,
     ) {
         self.responses.groups.values_mut().for_each(|group| group.usage = Usage::Unused);
@@ -139,7 +151,7 @@ impl ShardFetch {
                 continue;
             }
             let is_reachable = |source| {
-                context.peers.get(source).is_some()
+                fetcher.peers.get(source).is_some()
                     && (!self.drawn_peers.contains(&source) || self.awaited_peers.contains(&source))
             };
             let holders = group
@@ -156,21 +168,22 @@ impl ShardFetch {
         }
         if !shard_sets.is_empty() {
             self.is_decoding = true;
-            run_job(context, CertificateJob::Recover { interval: self.interval, shard_sets });
+            run_job(actions, CertificateJob::Recover { interval: self.interval, shard_sets });
         }
     }
 
     /// Takes the outcome of the `Recover` job. `liars` sent the shards of the invalid bundles.
     pub(super) fn end_decoding(
         &mut self,
-        context: &mut Context,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
         liars: &BTreeSet<ConnectionId>,
         is_local_fault: bool,
     ) {
         (self.is_decoding, self.has_changed) = (false, true);
         for group in self.responses.groups.values_mut() {
             if std::mem::take(&mut group.usage) == Usage::Decoding && liars.is_empty() && !is_local_fault {
-                group.holders.iter().for_each(|holder| context.credit_peer(holder.source, 0));
+                group.holders.iter().for_each(|holder| fetcher.credit_peer(peering, holder.source, 0));
             }
         }
         self.responses.remove_responders(liars);
@@ -192,28 +205,28 @@ impl ShardFetch {
     }
 
     /// States the need for the response of each drawn peer. Peers are drawn and not ranked, since liars answer first.
-    pub(super) fn request_shards(&mut self, context: &mut Context) {
+    pub(super) fn request_shards(&mut self, node: &NodeState, fetcher: &mut Fetcher, actions: &mut Actions) {
         let Some(description) = self.description.as_ref().filter(|_| !self.is_decoding) else { return };
-        let (now, byte_count) = (context.get_time(), description.estimate_response_bytes());
+        let (now, byte_count) = (node.get_time(), description.estimate_response_bytes());
         let further_count = self.count_further_peers();
-        if further_count > 0 && !self.has_expired(context, self.progress_at) {
+        if further_count > 0 && !self.has_expired(node, fetcher, self.progress_at) {
             let is_new = |source| !self.drawn_peers.contains(&source) && !self.responses.has_response(source);
-            let mut sources = draw_peers(context, |_, source, _| is_new(source));
+            let mut sources = draw_peers(node, fetcher, |source, _| is_new(source));
             sources.truncate(further_count);
             self.drawn_peers.extend(&sources);
             self.awaited_peers.extend(sources);
         }
         let need = Need::new(Requester::Certificates, Priority::Urgent, self.request.clone(), byte_count);
-        let admitted_count = context.requests.count_admitted_shard_requests(now, &context.peers);
+        let admitted_count = fetcher.requests.count_admitted_shard_requests(now, &fetcher.peers);
         let requests = self.awaited_peers.iter().chain(&self.drawn_peers).filter_map(|&source| {
             // The trust window bounds the unverified responses of a peer, but other consumers must not fill it.
-            let has_capacity = context.peers.get(source)?.can_take_request(now)
-                || context
+            let has_capacity = fetcher.peers.get(source)?.can_take_request(now)
+                || fetcher
                     .requests
                     .iter_source_claims(Requester::Certificates, source..=source)
                     .next()
                     .is_none();
-            has_capacity.then(|| context.get_engine().fetch_from(need.clone(), source))?
+            has_capacity.then(|| fetcher.get_engine(node, actions).fetch_from(need.clone(), source))?
         });
         requests.take(admitted_count).for_each(drop);
     }

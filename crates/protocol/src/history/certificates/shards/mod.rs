@@ -27,8 +27,11 @@ use self::fetch::{DIAL_TIME, ShardFetch};
 use self::offers::Offers;
 use self::proof::{check_dialability, prepare_proof};
 use crate::fetch::{PendingRequest, Requester};
-use crate::state::context::Context;
+use crate::peers::Peering;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
 use crate::wire::certificate_job::{IntervalClaim, IntervalDescription, IntervalReport};
+use crate::wire::event::Actions;
 use crate::wire::ids::ConnectionId;
 use crate::wire::job::LocalError;
 use crate::wire::message::Request;
@@ -105,12 +108,9 @@ impl Shards {
     }
 
     /// Whether a stream needs shards of `interval`, and they or the raw certificates that replace them may still arrive.
-    pub(super) fn is_read_pending(&self, context: &Context, interval: u64) -> bool {
-        self.is_needed(context, Purpose::Read, interval)
-            && self
-                .read_failure_times
-                .get(&interval)
-                .is_none_or(|&time| context.get_time() < time + DIAL_TIME)
+    pub(super) fn is_read_pending(&self, node: &NodeState, interval: u64) -> bool {
+        self.is_needed(node, Purpose::Read, interval)
+            && self.read_failure_times.get(&interval).is_none_or(|&time| node.get_time() < time + DIAL_TIME)
     }
 
     pub(super) fn get_cached_heights(&self, interval: u64) -> HeightMask {
@@ -118,40 +118,47 @@ impl Shards {
     }
 
     /// An interval for which many holders are needed, if any.
-    pub(super) fn find_fetched_interval(&self, context: &Context) -> Option<u64> {
-        self.fetches.first().map(|fetch| fetch.interval).or_else(|| self.find_prunable_interval(context))
+    pub(super) fn find_fetched_interval(&self, node: &NodeState) -> Option<u64> {
+        self.fetches.first().map(|fetch| fetch.interval).or_else(|| self.find_prunable_interval(node))
     }
 
     /// Takes the `claims` of an index of `source` that may add to what the node holds.
     pub(super) fn add_claims(
         &mut self,
-        context: &Context,
+        node: &NodeState,
+        fetcher: &Fetcher,
         source: ConnectionId,
         claims: &[(u64, IntervalClaim)],
     ) {
         let claims = claims.iter().filter(|&&(interval, claim)| {
             // Without a schedule, only a higher weight suggests that a missing certificate exists.
             claim.has_pruned
-                && (context.config.certificate_schedule.is_some()
-                    || claim.weight > context.local.certificates.get_weight(interval))
-                && has_all_headers(context, interval)
-                && !get_missing_heights(context, interval).is_empty()
+                && (node.config.certificate_schedule.is_some()
+                    || claim.weight > node.local.certificates.get_weight(interval))
+                && has_all_headers(node, interval)
+                && !get_missing_heights(node, interval).is_empty()
         });
         let intervals = RangeSet::from_iter(claims.map(|&(interval, _)| interval..interval + 1));
-        if let Some(info) = context.peers.find_sender(source).filter(|_| !intervals.is_empty()) {
+        if let Some(info) = fetcher.peers.find_sender(source).filter(|_| !intervals.is_empty()) {
             let next_interval = self.cursors[Purpose::Adopt as usize].next_interval;
-            self.offers.add_offer(context, info.subnet, intervals, next_interval);
+            self.offers.add_offer(fetcher, info.subnet, intervals, next_interval);
         }
     }
 
     /// The summary of `interval` has replaced `previous`.
-    pub(super) fn handle_change(&mut self, context: &mut Context, interval: u64, previous: IntervalSummary) {
-        let summary = context.local.certificates.get_summary(interval);
+    pub(super) fn handle_change(
+        &mut self,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        interval: u64,
+        previous: IntervalSummary,
+    ) {
+        let summary = node.local.certificates.get_summary(interval);
         if summary.get_held_heights().overlaps(!previous.get_held_heights()) {
             self.offers.record_success(interval);
         }
         if previous.get_pruned_heights().overlaps(!summary.get_pruned_heights()) {
-            self.audit.record_restoration(context, interval);
+            self.audit.record_restoration(node, fetcher, interval);
         }
         self.find_fetch(interval).into_iter().for_each(|fetch| fetch.has_changed = true);
     }
@@ -165,69 +172,87 @@ impl Shards {
 
     pub(super) fn add_response(
         &mut self,
-        context: &Context,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
         source: ConnectionId,
         request: &Request,
         reports: Vec<IntervalReport>,
     ) {
         if let Some(fetch) = self.fetches.iter_mut().find(|fetch| fetch.request == *request) {
-            fetch.add_report(context, source, reports.into_iter().next().unwrap_or_default());
-            self.limit_memory(context);
+            fetch.add_report(node, peering, fetcher, source, reports.into_iter().next().unwrap_or_default());
+            self.limit_memory(node);
         }
     }
 
     pub(super) fn handle_recovered(
         &mut self,
-        context: &mut Context,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         interval: u64,
         liars: Vec<ConnectionId>,
         result: Result<BTreeMap<u64, Certificate>, LocalError>,
     ) {
         for &liar in &liars {
-            context.ban_sender(liar, format!("sent a shard of false certificates (interval {interval})"));
+            fetcher.ban_sender(
+                node,
+                peering,
+                actions,
+                liar,
+                format!("sent a shard of false certificates (interval {interval})"),
+            );
         }
         if let Some(fetch) = self.find_fetch(interval) {
-            fetch.end_decoding(context, &BTreeSet::from_iter(liars), result.is_err());
+            fetch.end_decoding(peering, fetcher, &BTreeSet::from_iter(liars), result.is_err());
         }
         match result {
             Ok(certificates) if certificates.is_empty() => {}
             Ok(certificates) => {
-                let byte_count = self.cache.add_certificates(context, interval, certificates);
+                let byte_count = self.cache.add_certificates(actions, interval, certificates);
                 self.max_interval_bytes = self.max_interval_bytes.max(byte_count);
             }
-            Err(error) => context.pause_requester(Requester::Certificates, error),
+            Err(error) => fetcher.pause_requester(node, Requester::Certificates, error),
         }
     }
 
-    pub(super) fn poll(&mut self, context: &mut Context) {
-        self.cache.evict_idle_entries(context, &self.read_intervals);
+    pub(super) fn poll(
+        &mut self,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+    ) {
+        self.cache.evict_idle_entries(actions, &self.read_intervals);
         self.read_failure_times.retain(|interval, _| self.read_intervals.contains(interval));
-        self.audit.poll(context, self.audit_count);
-        self.is_pruning = context.local.certificates.status.unsaved_certificate_bytes > MAX_EXCESS_BYTES
+        self.audit.poll(node, fetcher, self.audit_count);
+        self.is_pruning = node.local.certificates.status.unsaved_certificate_bytes > MAX_EXCESS_BYTES
             || !self.cursors[Purpose::Prune as usize].has_failed
                 && self.fetches.iter().any(|fetch| fetch.purpose == Purpose::Prune);
         for _ in 0..self.fetches.len() {
             let mut fetch = self.fetches.remove(0);
             if fetch.is_decoding
-                || self.update_purpose(context, &mut fetch) && self.evaluate_fetch(context, &mut fetch)
+                || self.update_purpose(node, peering, fetcher, &mut fetch)
+                    && self.evaluate_fetch(node, peering, fetcher, actions, &mut fetch)
             {
                 self.fetches.push(fetch);
             }
         }
         for purpose in PURPOSES {
-            while self.has_capacity(context, purpose)
-                && let Some(interval) = self.select_interval(context, purpose)
+            while self.has_capacity(node, purpose)
+                && let Some(interval) = self.select_interval(node, peering, fetcher, purpose)
             {
-                self.start_fetch(context, purpose, interval);
+                self.start_fetch(node, peering, fetcher, actions, purpose, interval);
             }
         }
         let is_obsolete = |claim: &PendingRequest| {
             matches!(claim.request, Request::CertificateShards { .. })
                 && self.fetches.iter().all(|fetch| fetch.request != claim.request)
         };
-        context.requests.cancel_claims(Requester::Certificates, is_obsolete, &mut context.actions);
+        fetcher.requests.cancel_claims(Requester::Certificates, is_obsolete, actions);
         self.fetches.sort_by_key(|fetch| fetch.purpose != Purpose::Read);
-        self.fetches.iter_mut().for_each(|fetch| fetch.request_shards(context));
+        self.fetches.iter_mut().for_each(|fetch| fetch.request_shards(node, fetcher, actions));
     }
 
     fn find_fetch(&mut self, interval: u64) -> Option<&mut ShardFetch> {
@@ -235,15 +260,15 @@ impl Shards {
     }
 
     /// Drops the data of the bundles that are needed least, and then of those with the fewest holders.
-    fn limit_memory(&mut self, context: &Context) {
+    fn limit_memory(&mut self, node: &NodeState) {
         let mut groups =
             Vec::from_iter(self.fetches.iter_mut().flat_map(|fetch| fetch.responses.groups.values_mut()));
         let mut byte_count: u64 = groups.iter().map(|group| group.byte_count).sum();
-        if byte_count > get_memory_bytes(context) {
+        if byte_count > get_memory_bytes(node) {
             groups.sort_by_cached_key(|group| (group.usage, group.iter_counted_indices().count()));
         }
         for group in groups {
-            if byte_count > get_memory_bytes(context) {
+            if byte_count > get_memory_bytes(node) {
                 byte_count -= group.byte_count;
                 group.discard_data();
             }
@@ -251,14 +276,14 @@ impl Shards {
     }
 
     /// The heights of `interval` for which `purpose` needs shards.
-    fn get_needed_heights(&self, context: &Context, purpose: Purpose, interval: u64) -> HeightMask {
-        let (local, heights) = (&context.local, get_interval_heights(interval));
+    fn get_needed_heights(&self, node: &NodeState, purpose: Purpose, interval: u64) -> HeightMask {
+        let (local, heights) = (&node.local, get_interval_heights(interval));
         let (summary, cached_heights) =
             (local.certificates.get_summary(interval), self.cache.get_heights(interval));
         let is_read = self.read_intervals.contains(&interval);
         match purpose {
             Purpose::Archive => self.archived_heights.get(&interval).copied().unwrap_or_default(),
-            _ if !has_all_headers(context, interval) => HeightMask::default(),
+            _ if !has_all_headers(node, interval) => HeightMask::default(),
             Purpose::Read if is_read && self.claimed_intervals.contains(&interval) => {
                 !(summary.raw_heights | cached_heights)
             }
@@ -272,40 +297,46 @@ impl Shards {
             {
                 summary.raw_heights
             }
-            Purpose::Adopt if self.offers.contains(interval) => get_missing_heights(context, interval),
+            Purpose::Adopt if self.offers.contains(interval) => get_missing_heights(node, interval),
             _ => HeightMask::default(),
         }
     }
 
-    fn is_needed(&self, context: &Context, purpose: Purpose, interval: u64) -> bool {
-        !self.get_needed_heights(context, purpose, interval).is_empty()
+    fn is_needed(&self, node: &NodeState, purpose: Purpose, interval: u64) -> bool {
+        !self.get_needed_heights(node, purpose, interval).is_empty()
     }
 
     /// Returns whether `fetch` still has a purpose. One that has stored certificates raw goes on to prove them saved,
     /// which reuses its responses.
-    fn update_purpose(&mut self, context: &mut Context, fetch: &mut ShardFetch) -> bool {
+    fn update_purpose(
+        &mut self,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &Fetcher,
+        fetch: &mut ShardFetch,
+    ) -> bool {
         let (interval, previous) = (fetch.interval, fetch.purpose);
-        if self.is_needed(context, Purpose::Read, interval) {
+        if self.is_needed(node, Purpose::Read, interval) {
             fetch.purpose = Purpose::Read;
-        } else if !self.is_needed(context, previous, interval) {
+        } else if !self.is_needed(node, previous, interval) {
             self.cursors[previous as usize].has_failed = false;
             fetch.purpose = Purpose::Prune;
-            if !(self.is_needed(context, Purpose::Prune, interval)
-                && self.has_capacity(context, Purpose::Prune)
-                && prepare_proof(context, interval))
+            if !(self.is_needed(node, Purpose::Prune, interval)
+                && self.has_capacity(node, Purpose::Prune)
+                && prepare_proof(node, peering, fetcher, interval))
             {
                 return false;
             }
         }
         fetch.has_changed |= fetch.purpose != previous;
-        fetch.needed_heights = self.get_needed_heights(context, fetch.purpose, interval);
+        fetch.needed_heights = self.get_needed_heights(node, fetch.purpose, interval);
         true
     }
 
     /// Each purpose may have one fetch in any case.
-    fn has_capacity(&self, context: &Context, purpose: Purpose) -> bool {
+    fn has_capacity(&self, node: &NodeState, purpose: Purpose) -> bool {
         let count_fetches = |purpose| self.fetches.iter().filter(|fetch| fetch.purpose == purpose).count();
-        let max_count = get_memory_bytes(context).checked_div(self.max_interval_bytes).unwrap_or(0) as usize;
+        let max_count = get_memory_bytes(node).checked_div(self.max_interval_bytes).unwrap_or(0) as usize;
         count_fetches(purpose) == 0
             || match purpose {
                 Purpose::Read => count_fetches(purpose) < max_count.min(MAX_READ_COUNT),
@@ -321,63 +352,76 @@ impl Shards {
             }
     }
 
-    fn needs_fetch(&self, context: &Context, purpose: Purpose, interval: u64) -> bool {
-        self.fetches.iter().all(|fetch| fetch.interval != interval)
-            && self.is_needed(context, purpose, interval)
+    fn needs_fetch(&self, node: &NodeState, purpose: Purpose, interval: u64) -> bool {
+        self.fetches.iter().all(|fetch| fetch.interval != interval) && self.is_needed(node, purpose, interval)
     }
 
-    fn find_interval(&self, context: &Context, purpose: Purpose, candidates: &RangeSet<u64>) -> Option<u64> {
+    fn find_interval(&self, node: &NodeState, purpose: Purpose, candidates: &RangeSet<u64>) -> Option<u64> {
         let mut intervals =
             iter_runs_from(candidates, self.cursors[purpose as usize].next_interval).flatten();
-        intervals.find(|&interval| self.needs_fetch(context, purpose, interval))
+        intervals.find(|&interval| self.needs_fetch(node, purpose, interval))
     }
 
-    fn find_prunable_interval(&self, context: &Context) -> Option<u64> {
-        let intervals = self.is_pruning.then_some(&context.local.certificates.excess_intervals)?;
-        self.find_interval(context, Purpose::Prune, intervals)
+    fn find_prunable_interval(&self, node: &NodeState) -> Option<u64> {
+        let intervals = self.is_pruning.then_some(&node.local.certificates.excess_intervals)?;
+        self.find_interval(node, Purpose::Prune, intervals)
     }
 
-    fn select_interval(&self, context: &mut Context, purpose: Purpose) -> Option<u64> {
+    fn select_interval(
+        &self,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        purpose: Purpose,
+    ) -> Option<u64> {
         let next_interval = self.cursors[purpose as usize].next_interval;
-        let needs_fetch = |context: &Context, interval| self.needs_fetch(context, purpose, interval);
+        let needs_fetch = |interval| self.needs_fetch(node, purpose, interval);
         match purpose {
-            Purpose::Read => self.find_interval(context, purpose, &self.read_intervals),
-            Purpose::Audit => self.find_interval(context, purpose, &self.audit.intervals),
-            Purpose::Prune => {
-                self.find_prunable_interval(context).filter(|&interval| prepare_proof(context, interval))
-            }
-            Purpose::Adopt => self.offers.draw_interval(context, next_interval, needs_fetch),
+            Purpose::Read => self.find_interval(node, purpose, &self.read_intervals),
+            Purpose::Audit => self.find_interval(node, purpose, &self.audit.intervals),
+            Purpose::Prune => self
+                .find_prunable_interval(node)
+                .filter(|&interval| prepare_proof(node, peering, fetcher, interval)),
+            Purpose::Adopt => self.offers.draw_interval(node, peering, fetcher, next_interval, needs_fetch),
             Purpose::Archive => {
                 let entries = self.archived_heights.range(next_interval..).chain(&self.archived_heights);
-                entries.map(|entry| *entry.0).find(|&interval| needs_fetch(context, interval))
+                entries.map(|entry| *entry.0).find(|&interval| needs_fetch(interval))
             }
         }
     }
 
-    fn start_fetch(&mut self, context: &mut Context, purpose: Purpose, interval: u64) {
-        check_dialability(context);
+    fn start_fetch(
+        &mut self,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+        purpose: Purpose,
+        interval: u64,
+    ) {
+        check_dialability(node, peering, fetcher);
         // Only a sample from within the archive can be verified.
         let archived_heights = self.archived_heights.get(&interval).filter(|_| purpose == Purpose::Archive);
         let sample_offset = archived_heights
-            .and_then(|heights| heights.find_next_height(context.rng.random::<u8>().into()))
+            .and_then(|heights| heights.find_next_height(fetcher.rng.random::<u8>().into()))
             .map(|offset| offset as u8);
-        self.fetches.push(ShardFetch::start(context, interval, purpose, sample_offset));
+        self.fetches.push(ShardFetch::start(node, actions, interval, purpose, sample_offset));
         self.cursors[purpose as usize].next_interval = interval + 1;
     }
 }
 
-fn get_memory_bytes(context: &Context) -> u64 {
-    BASE_SHARD_BYTES + context.config.read_budget_bytes
+fn get_memory_bytes(node: &NodeState) -> u64 {
+    BASE_SHARD_BYTES + node.config.read_budget_bytes
 }
 
 /// Only a complete interval has shards, and without its headers a bundle can be neither verified nor refuted.
-fn has_all_headers(context: &Context, interval: u64) -> bool {
-    get_interval_heights(interval).end <= context.local.get_next_height()
+fn has_all_headers(node: &NodeState, interval: u64) -> bool {
+    get_interval_heights(interval).end <= node.local.get_next_height()
 }
 
 /// The heights of `interval` that need a certificate by the schedule, and have none in its summary.
-fn get_missing_heights(context: &Context, interval: u64) -> HeightMask {
-    let (local, schedule) = (&context.local.certificates, context.config.certificate_schedule.as_ref());
+fn get_missing_heights(node: &NodeState, interval: u64) -> HeightMask {
+    let (local, schedule) = (&node.local.certificates, node.config.certificate_schedule.as_ref());
     let (held_heights, heights) =
         (local.get_summary(interval).get_held_heights(), get_interval_heights(interval));
     (heights.start + 1..heights.end)

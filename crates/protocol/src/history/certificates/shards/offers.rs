@@ -14,7 +14,9 @@ use super::iter_runs_from;
 use super::proof::poll_witnesses;
 use crate::address::Subnet;
 use crate::history::certificates::sync::claims_more;
-use crate::state::context::Context;
+use crate::peers::Peering;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
 
 /// The runs of intervals that are kept for one subnet. Its next index has the later ones.
 const MAX_RUN_COUNT: usize = 64;
@@ -39,12 +41,12 @@ impl Offers {
     /// Adds `intervals` to the offer of `subnet`, of which those from `next_interval` on are kept first.
     pub(super) fn add_offer(
         &mut self,
-        context: &Context,
+        fetcher: &Fetcher,
         subnet: Subnet,
         intervals: RangeSet<u64>,
         next_interval: u64,
     ) {
-        self.remove_departed_subnets(context);
+        self.remove_departed_subnets(fetcher);
         let offer = self.offers.entry(subnet).or_default();
         offer.intervals.extend(intervals);
         offer.intervals = iter_runs_from(&offer.intervals, next_interval).take(MAX_RUN_COUNT).collect();
@@ -77,38 +79,48 @@ impl Offers {
         }
     }
 
-    pub(super) fn record_failure(&mut self, context: &Context, interval: u64) {
-        if self.contains(interval) && !has_honest_claimant(context, interval) {
-            self.backoff.record_failure(context.get_time());
+    pub(super) fn record_failure(
+        &mut self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
+        interval: u64,
+    ) {
+        if self.contains(interval) && !has_honest_claimant(node, peering, fetcher, interval) {
+            self.backoff.record_failure(node.get_time());
         }
         self.iter_claims(interval).for_each(|offer| offer.failure_count += 1);
-        self.remove_departed_subnets(context);
+        self.remove_departed_subnets(fetcher);
     }
 
-    fn remove_departed_subnets(&mut self, context: &Context) {
-        let subnets = BTreeSet::from_iter(context.peers.iter().map(|(_, peer)| peer.info.subnet));
+    fn remove_departed_subnets(&mut self, fetcher: &Fetcher) {
+        let subnets = BTreeSet::from_iter(fetcher.peers.iter().map(|(_, peer)| peer.info.subnet));
         self.offers.retain(|subnet, _| subnets.contains(subnet));
     }
 
     /// Returns the first interval from `next_interval` on that a drawn subnet offers and `is_eligible` accepts.
     pub(super) fn draw_interval(
         &self,
-        context: &mut Context,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &mut Fetcher,
         next_interval: u64,
-        is_eligible: impl Fn(&Context, u64) -> bool,
+        is_eligible: impl Fn(u64) -> bool,
     ) -> Option<u64> {
         let candidates = Vec::from_iter(self.iter_open_offers().filter_map(|offer| {
             let mut intervals = iter_runs_from(&offer.intervals, next_interval).flatten();
-            Some((offer.failure_count, intervals.find(|&interval| is_eligible(context, interval))?))
+            Some((offer.failure_count, intervals.find(|&interval| is_eligible(interval))?))
         }));
         let min_count = candidates.iter().min()?.0;
         let (_, interval) =
-            candidates.into_iter().filter(|entry| entry.0 == min_count).choose(&mut context.rng)?;
-        (self.backoff.has_elapsed(context.get_time()) || has_honest_claimant(context, interval))
+            candidates.into_iter().filter(|entry| entry.0 == min_count).choose(&mut fetcher.rng)?;
+        (self.backoff.has_elapsed(node.get_time()) || has_honest_claimant(node, peering, fetcher, interval))
             .then_some(interval)
     }
 }
 
-fn has_honest_claimant(context: &Context, interval: u64) -> bool {
-    poll_witnesses(context, interval, |_, peer| claims_more(context, peer)).1.exceeds_liar_fraction()
+fn has_honest_claimant(node: &NodeState, peering: &Peering, fetcher: &Fetcher, interval: u64) -> bool {
+    poll_witnesses(node, peering, fetcher, interval, |_, peer| claims_more(node, peer))
+        .1
+        .exceeds_liar_fraction()
 }

@@ -9,26 +9,30 @@ use cistern_code::certificates::{
 use super::responses::{Responses, ShardGroup};
 use crate::fetch::Peer;
 use crate::history::certificates::is_witness;
+use crate::peers::Peering;
 use crate::saved_rule::{Holder, Response, Tally, Verdict};
-use crate::state::context::Context;
+use crate::state::fetcher::Fetcher;
 use crate::state::holders::{describe_claim, is_dialable, is_permanent, iter_reached_holders};
+use crate::state::node::NodeState;
 use crate::wire::certificate_job::BundleRetention;
 use crate::wire::ids::ConnectionId;
 use crate::witnesses::Votes;
 
 /// Returns the dialable witnesses of `interval` that `agrees` accepts, and their votes among all of them.
-pub(super) fn poll_witnesses(
-    context: &Context,
+pub(super) fn poll_witnesses<'a>(
+    node: &NodeState,
+    peering: &Peering,
+    fetcher: &'a Fetcher,
     interval: u64,
     agrees: impl Fn(ConnectionId, &Peer) -> bool,
-) -> (Vec<&Peer>, Votes) {
-    let witnesses = context
+) -> (Vec<&'a Peer>, Votes) {
+    let witnesses = fetcher
         .peers
         .iter()
-        .filter(|(_, peer)| is_witness(context, peer, interval) && is_dialable(context, peer));
+        .filter(|(_, peer)| is_witness(node, peer, interval) && is_dialable(peering, peer));
     let answers = Vec::from_iter(witnesses.map(|(connection, peer)| (peer, agrees(connection, peer))));
     let addresses = answers.iter().map(|&(peer, agrees)| (peer.info.address.ip(), agrees));
-    let votes = Votes::count_answers(context.config.max_holders_per_subnet, addresses);
+    let votes = Votes::count_answers(node.config.max_holders_per_subnet, addresses);
     (answers.into_iter().filter_map(|(peer, agrees)| agrees.then_some(peer)).collect(), votes)
 }
 
@@ -37,42 +41,50 @@ pub(super) fn poll_witnesses(
 /// Honest nodes encode an epoch in any case, but need not have a given bundle. Without the second condition, liars
 /// alone could vouch for one that nobody else holds.
 fn are_holders_sufficient(
-    context: &Context,
+    node: &NodeState,
+    peering: &Peering,
+    fetcher: &Fetcher,
     interval: u64,
     is_holder: impl Fn(ConnectionId) -> bool,
 ) -> bool {
-    let (holders, votes) = poll_witnesses(context, interval, |connection, _| is_holder(connection));
+    let (holders, votes) =
+        poll_witnesses(node, peering, fetcher, interval, |connection, _| is_holder(connection));
     votes.is_majority()
-        && count_holders(context, interval, &holders).get_verdict(&context.config.coding) == Verdict::Saved
+        && count_holders(node, peering, interval, &holders).get_verdict(&node.config.coding) == Verdict::Saved
 }
 
 /// The tally of `interval` if each of `peers` holds it.
-fn count_holders(context: &Context, interval: u64, peers: &[&Peer]) -> Tally {
+fn count_holders(node: &NodeState, peering: &Peering, interval: u64, peers: &[&Peer]) -> Tally {
     let holders = peers.iter().filter(|peer| !peer.is_temporary).map(|peer| {
-        let response = if is_permanent(context, peer) { Response::Verified } else { Response::Unconfirmed };
-        Holder { response, ..describe_claim(context, peer) }
+        let response = if is_permanent(peering, peer) { Response::Verified } else { Response::Unconfirmed };
+        Holder { response, ..describe_claim(peering, peer) }
     });
-    let epoch = context.local.find_epoch(get_interval_heights(interval).start);
-    let holders = Vec::from_iter(holders.chain(iter_reached_holders(context, epoch, |_| false)));
-    context.config.get_saved_rule().count_holders(&holders)
+    let epoch = node.local.find_epoch(get_interval_heights(interval).start);
+    let holders = Vec::from_iter(holders.chain(iter_reached_holders(node, peering, epoch, |_| false)));
+    node.config.get_saved_rule().count_holders(&holders)
 }
 
 /// Checks which inbound peers can be dialed.
-pub(super) fn check_dialability(context: &mut Context) {
-    let inbound_peers = context.peers.iter().filter(|(_, peer)| !peer.info.is_outbound);
-    inbound_peers.for_each(|(_, peer)| context.peering.request_dial(context.now, peer.info.key));
+pub(super) fn check_dialability(node: &NodeState, peering: &mut Peering, fetcher: &Fetcher) {
+    let inbound_peers = fetcher.peers.iter().filter(|(_, peer)| !peer.info.is_outbound);
+    inbound_peers.for_each(|(_, peer)| peering.request_dial(node.now, peer.info.key));
 }
 
 /// Returns whether the peers could prove a bundle of `interval` saved.
-pub(super) fn prepare_proof(context: &mut Context, interval: u64) -> bool {
-    check_dialability(context);
-    if are_holders_sufficient(context, interval, |_| true) {
+pub(super) fn prepare_proof(
+    node: &NodeState,
+    peering: &mut Peering,
+    fetcher: &Fetcher,
+    interval: u64,
+) -> bool {
+    check_dialability(node, peering, fetcher);
+    if are_holders_sufficient(node, peering, fetcher, interval, |_| true) {
         return true;
     }
-    let (witnesses, _) = poll_witnesses(context, interval, |_, _| true);
-    if count_holders(context, interval, &witnesses).excess_count > 0 {
-        let epoch = context.local.find_epoch(get_interval_heights(interval).start);
-        context.peering.dial_unconfirmed_holders(context.now, epoch);
+    let (witnesses, _) = poll_witnesses(node, peering, fetcher, interval, |_, _| true);
+    if count_holders(node, peering, interval, &witnesses).excess_count > 0 {
+        let epoch = node.local.find_epoch(get_interval_heights(interval).start);
+        peering.dial_unconfirmed_holders(node.now, epoch);
     }
     false
 }
@@ -85,12 +97,20 @@ impl ShardGroup {
 
 impl Responses {
     /// The groups whose holders suffice, and keep enough distinct shards if any 40% of them are lost.
-    fn list_saved_groups(&self, context: &Context, interval: u64) -> Vec<(BundleRoot, &ShardGroup)> {
+    fn list_saved_groups(
+        &self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
+        interval: u64,
+    ) -> Vec<(BundleRoot, &ShardGroup)> {
         let mut groups = self.list_groups();
         groups.retain(|(_, group)| {
             let sources = group.list_sources();
             group.count_distinct_holders() >= DATA_SHARD_COUNT + group.iter_counted_indices().count() * 2 / 5
-                && are_holders_sufficient(context, interval, |source| sources.contains(&source))
+                && are_holders_sufficient(node, peering, fetcher, interval, |source| {
+                    sources.contains(&source)
+                })
         });
         groups
     }
@@ -99,11 +119,13 @@ impl Responses {
     /// bundles, it returns the pruned ones instead, which are merged with the raw certificates into one.
     pub(super) fn select_saved_bundles(
         &self,
-        context: &Context,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
         interval: u64,
     ) -> Vec<(BundleRoot, BundleRetention)> {
-        let raw_heights = context.local.certificates.get_summary(interval).raw_heights;
-        let saved_groups = self.list_saved_groups(context, interval);
+        let raw_heights = node.local.certificates.get_summary(interval).raw_heights;
+        let saved_groups = self.list_saved_groups(node, peering, fetcher, interval);
         let (mut saved_heights, mut needed_groups) = (HeightMask::default(), Vec::new());
         for &(root, group) in &saved_groups {
             if group.heights.overlaps(!saved_heights) {
@@ -114,7 +136,9 @@ impl Responses {
         // Only nodes that still hold some of these certificates raw take part, and a merged bundle needs most nodes.
         let raw_holders = self.list_raw_holders(|heights| heights.overlaps(saved_heights));
         if needed_groups.len() > MAX_BUNDLES_PER_INTERVAL
-            && poll_witnesses(context, interval, |source, _| raw_holders.contains(&source)).1.is_majority()
+            && poll_witnesses(node, peering, fetcher, interval, |source, _| raw_holders.contains(&source))
+                .1
+                .is_majority()
         {
             needed_groups.retain(|(_, group)| group.heights.overlaps(!raw_heights));
             return needed_groups.into_iter().map(|(root, _)| (root, BundleRetention::Raw)).collect();
@@ -126,14 +150,17 @@ impl Responses {
     /// Those of `heights` that the peers have saved neither coded nor raw.
     pub(super) fn find_unsaved_heights(
         &self,
-        context: &Context,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
         interval: u64,
         heights: HeightMask,
     ) -> HeightMask {
-        let saved_groups = self.list_saved_groups(context, interval).into_iter();
+        let saved_groups = self.list_saved_groups(node, peering, fetcher, interval).into_iter();
         let heights = saved_groups.fold(heights, |mask, (_, group)| mask - group.heights);
         let raw_holders = self.list_raw_holders(|raw_heights| (heights - raw_heights).is_empty());
-        let is_saved_raw = are_holders_sufficient(context, interval, |source| raw_holders.contains(&source));
+        let is_saved_raw =
+            are_holders_sufficient(node, peering, fetcher, interval, |source| raw_holders.contains(&source));
         if is_saved_raw { HeightMask::default() } else { heights }
     }
 
@@ -141,7 +168,9 @@ impl Responses {
     /// bundle to decode it, or more witnesses than can be liars hold its heights in another form.
     pub(super) fn find_unsupported_heights(
         &self,
-        context: &Context,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
         interval: u64,
         held_roots: &[BundleRoot],
     ) -> HeightMask {
@@ -152,11 +181,11 @@ impl Responses {
             dissenters.extend(supersets.flat_map(ShardGroup::list_sources));
             let dissenters = &dissenters - &group.list_sources();
             group.count_distinct_holders() >= DATA_SHARD_COUNT
-                && !poll_witnesses(context, interval, |source, _| dissenters.contains(&source))
+                && !poll_witnesses(node, peering, fetcher, interval, |source, _| dissenters.contains(&source))
                     .1
                     .exceeds_liar_fraction()
         };
-        let pruned_heights = context.local.certificates.get_summary(interval).get_pruned_heights();
+        let pruned_heights = node.local.certificates.get_summary(interval).get_pruned_heights();
         let groups = held_roots.iter().filter_map(|root| self.groups.get(root));
         groups.filter(is_supported).fold(pruned_heights, |mask, group| mask - group.heights)
     }

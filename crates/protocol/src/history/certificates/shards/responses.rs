@@ -10,8 +10,10 @@ use cistern_code::certificates::{
     BundleRoot, CertificateShard, DATA_SHARD_COUNT, HeightMask, MAX_BUNDLES_PER_INTERVAL,
 };
 
-use crate::state::context::Context;
+use crate::peers::Peering;
+use crate::state::fetcher::Fetcher;
 use crate::state::holders::is_permanent;
+use crate::state::node::NodeState;
 use crate::wire::certificate_job::{BundleRetention, IntervalReport, ShardSet};
 use crate::wire::ids::ConnectionId;
 use crate::witnesses::Quota;
@@ -103,20 +105,21 @@ pub(super) struct Responses {
 }
 
 impl Responses {
-    pub(super) fn new(context: &Context) -> Self {
-        let quota = Quota::new(context.config.max_holders_per_subnet);
+    pub(super) fn new(node: &NodeState) -> Self {
+        let quota = Quota::new(node.config.max_holders_per_subnet);
         Self { responders: BTreeMap::new(), groups: BTreeMap::new(), quota }
     }
 
     /// Replaces the earlier response of `source`, if any. Returns whether a further address group has sent a shard.
     pub(super) fn add_report(
         &mut self,
-        context: &Context,
+        peering: &Peering,
+        fetcher: &Fetcher,
         source: ConnectionId,
         report: IntervalReport,
         needed_heights: HeightMask,
     ) -> bool {
-        let Some(info) = context.peers.find_sender(source) else { return false };
+        let Some(info) = fetcher.peers.find_sender(source) else { return false };
         let previous = self.responders.get(&source).copied();
         if previous.is_some() {
             self.remove_responders(&[source].into());
@@ -125,7 +128,7 @@ impl Responses {
             .map_or_else(|| self.quota.admit_peer(info.address.ip()), |responder| responder.is_admitted);
         self.responders.insert(source, Responder { raw_heights: report.raw_heights, is_admitted });
         let is_counted =
-            is_admitted && context.peers.get(source).is_some_and(|peer| is_permanent(context, peer));
+            is_admitted && fetcher.peers.get(source).is_some_and(|peer| is_permanent(peering, peer));
         let mut shards = Vec::from_iter(report.shards);
         let is_progress = is_admitted && previous.is_none() && !shards.is_empty();
         shards.sort_by_key(|(_, shard)| !shard.heights.overlaps(needed_heights));
@@ -140,9 +143,9 @@ impl Responses {
     }
 
     /// Connections are free, so a closed one keeps its response only within the caps of its address groups.
-    pub(super) fn remove_closed_connections(&mut self, context: &Context) {
+    pub(super) fn remove_closed_connections(&mut self, fetcher: &Fetcher) {
         let closed = (self.responders.iter())
-            .filter(|&(&source, responder)| !responder.is_admitted && context.peers.get(source).is_none());
+            .filter(|&(&source, responder)| !responder.is_admitted && fetcher.peers.get(source).is_none());
         let sources = BTreeSet::from_iter(closed.map(|entry| *entry.0));
         if !sources.is_empty() {
             self.remove_responders(&sources);

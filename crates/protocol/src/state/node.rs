@@ -1,0 +1,50 @@
+//! What the node knows about itself. Most components only read it.
+
+use std::time::Duration;
+
+use cistern_code::{DropletGraph, EpochSummary, SliceId};
+use rangemap::RangeSet;
+
+use super::config::Config;
+use super::local::LocalChain;
+use super::proofs::Proofs;
+use super::slice_backlog::SliceBacklog;
+use crate::saved_rule::SavedProof;
+use crate::wire::ids::Now;
+
+pub(crate) struct NodeState {
+    pub(crate) now: Now,
+    pub(crate) config: Config,
+    pub(crate) local: LocalChain,
+    pub(crate) slice: SliceId,
+    /// While `slice` is provisional, the number of ids that the node has drawn.
+    pub(crate) slice_draw_count: Option<u32>,
+    pub(crate) slice_backlog: SliceBacklog,
+    pub(crate) proofs: Proofs,
+}
+
+impl NodeState {
+    /// The monotonic time.
+    pub(crate) fn get_time(&self) -> Duration {
+        self.now.monotonic
+    }
+
+    /// Whether the node may still discard its slices. Peers then count it as no holder.
+    pub(crate) fn is_provisional(&self) -> bool {
+        self.slice_draw_count.is_some()
+    }
+
+    /// The size of the node's slices of `epochs`.
+    pub(crate) fn count_slice_bytes(&self, epochs: &RangeSet<u64>) -> u64 {
+        self.config.get_slice_bytes(self.local.count_body_bytes(epochs))
+    }
+
+    /// The proof that `epoch` is saved, unless there is none or it has expired.
+    pub(crate) fn get_proof(&self, epoch: u64) -> Option<SavedProof> {
+        self.proofs.get(self.get_time(), epoch)
+    }
+
+    pub(crate) fn create_graph(&self, summary: &EpochSummary) -> DropletGraph {
+        DropletGraph::new(self.config.chain_id, summary.last_block_id, self.config.coding.symbol_count)
+    }
+}
