@@ -21,6 +21,10 @@ with no reachable honest holder.
 The first version asked a peer that had answered `Busy` for the control, and waited for its backoff. Four attempts then took over
 120 s in a protocol test.
 
+The control was first taken once. A joiner fetches the unsealed tail at that time, so on a 4 Mbit/s link the control took 8 to 11 s
+instead of under one, and a node whose id had no holder waited 40 times that: 315 and 444 s in fuzz seeds 99 and 129. Any control is
+only an upper bound, so it is now repeated whenever the lag has doubled, and the shortest counts.
+
 ## How many draws
 
 Copies add no id, so each further draw costs ids. With *D* draws and a share *h* of ids held, joins reach an unheld id at

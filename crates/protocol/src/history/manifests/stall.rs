@@ -41,6 +41,8 @@ pub(super) struct StallWatch {
     refused_count: usize,
     /// The allowance that the last control gave, and when it ended.
     measurement: Option<(Duration, Duration)>,
+    /// The lag at which the control is repeated. Other downloads may have filled the link during the last one.
+    repeat_lag: Duration,
 }
 
 impl StallWatch {
@@ -64,8 +66,12 @@ impl StallWatch {
         }
     }
 
+    /// Each duration is only an upper bound for the link, so the least one since the copy was on time counts.
     fn record_control(&mut self, now: Duration, duration: Duration) {
-        self.measurement = Some((MIN_DROPLET_ALLOWANCE.max(duration * CONTROL_TIME_FACTOR), now));
+        let previous = self.measurement.filter(|&(_, ended_at)| ended_at > self.on_time_at);
+        let allowance = (duration * CONTROL_TIME_FACTOR)
+            .clamp(MIN_DROPLET_ALLOWANCE, previous.map_or(Duration::MAX, |(allowance, _)| allowance));
+        (self.measurement, self.repeat_lag) = (Some((allowance, now)), 2 * self.lag);
         (self.controls, self.refused_count) = Default::default();
     }
 
@@ -98,7 +104,12 @@ impl StallWatch {
         }
         // A liar can prolong a control, so its result expires.
         self.measurement.take_if(|(_, ended_at)| now > *ended_at + 2 * stall_lag);
-        if self.lag >= allowance * MAX_LAG_DROPLET_COUNT && !is_measured {
+        let is_control_due = if self.lag >= allowance * MAX_LAG_DROPLET_COUNT {
+            !is_measured
+        } else {
+            self.measurement.is_some() && self.lag >= self.repeat_lag
+        };
+        if is_control_due {
             self.poll_controls(node, fetcher, actions);
         }
         false

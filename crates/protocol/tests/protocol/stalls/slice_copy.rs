@@ -1,6 +1,7 @@
 //! The copy of a joiner's slice, which falls back to a rebuild once it has stalled.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use cistern_protocol::peers::PeeringMessage;
 use cistern_protocol::*;
@@ -148,6 +149,23 @@ fn joiner_copies_if_its_own_link_takes_5_s_for_each_droplet() {
         }
     }
     assert!(!inventory.slice_epochs.is_empty());
+}
+
+#[test]
+fn joiner_without_holders_rebuilds_soon_although_its_link_was_full_during_the_first_control() {
+    let (mut network, _, announcement) = create_joiner();
+    network.connect_peer(false, Announcement { slice: 1, ..announcement });
+    let (link_full_until, mut has_rebuilt) = (Duration::from_secs(15), false);
+    network.run_for(60.0, |network, action| match action {
+        Action::Request { connection, id, .. } => {
+            let message = Message::Data { id, payload: vec![0; 1].into() };
+            let delay = link_full_until.saturating_sub(network.elapsed) + HONEST_ROUND_TRIP;
+            network.schedule_event(delay, Event::Received { connection, message });
+        }
+        Action::Run(Job::OpenDecoder { .. }) => has_rebuilt = true,
+        _ => {}
+    });
+    assert!(has_rebuilt, "one slow control delays the rebuild by 40 times its duration");
 }
 
 /// Runs a joiner that holds epoch 0 of a provisional id without holders. Returns its first change of id.
