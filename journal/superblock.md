@@ -19,7 +19,9 @@ One record states what the directory must hold. With no valid copy, everything t
 | Certificates | Run-length masks for the intervals that the summaries file lacks, filtered by the schedule | A mask for every interval is 900 KB on an irregular chain of 7 million blocks. |
 | A damaged payload, which an open indexes as present | Its epoch is marked, and the open reads that log | A list of lost heights; reading every unsealed log at each start. |
 | Migration on a full disk | The superblock stays in memory, and a prune writes it after freeing space. A crash in between overstates a loss. | Reusing the block of `state` in place: a torn write would lose all marks. |
-| 404 | Only from a ready node | A stored flag for "was ready once": a volume with an older, valid directory has it set. The cost is 503 on a halted chain. |
+| 404 | Only from a node that has been ready since its start | A stored flag for "was ready once": a volume with an older, valid directory has it set. Requiring readiness now gave 503 as soon as a chain stalled. The remaining cost is 503 after a restart on a stalled chain. |
+| All copies unreadable | They are renamed before the first write, and merged by the first start that reads them | Overwriting them lost the pin, the halt and all marks to one transient `EIO`. Refusing to start makes a bad sector an outage. |
+| Unsaved epochs without bodies, in a directory without a file list | `unknown_heights`: `next_height` returns to them, and no damage is reported | Skipping them hid deleted logs. Counting them as lost makes `verify` fail on every intact importer. The cost is that an importer's ledger posts its unsaved history again, which gives that history a raw copy. |
 | `next_height` | An epoch behind the ledger is excused if it has a slice and lacks no required body | The old rule also asked for 200 offers if the epoch was partly raw, which 60 peers cannot give. A restoration that is interrupted must now be resumed by its client. |
 
 ## Wrong guesses
@@ -41,9 +43,8 @@ In each case, the directory equals an intact one, so no rule can report the firs
 - **A directory that is covered while its node is stopped.** The next process [cannot see below the mount](bugs/late_mount_hides_blocks.md), and nothing
   is destroyed. The defect was the 404, which is now 503 until the node is ready. A node whose volume is under 20 blocks behind, and
   whose peers have no later block, is rightly ready, and answers 404 for those blocks.
-- **Files that were deleted under 43f87ef or 9c8b573,** which recorded nothing. A directory without its oldest raw logs and their markers is that of an
-  importer: the epochs are not saved, and reads get 503, but `next_height` skips them. Without a schedule, one that lacks all certificate files is that of 9c8b573, and
-  one of a sparse ledger that lacks a file is that of a ledger without certificates in that interval. Requiring them would send the ledger of every intact importer through all
-  history, and would withhold blocks of intact sparse directories. A schedule ends both cases of certificates.
+- **Certificate files that were deleted under 43f87ef, without a schedule.** That commit recorded nothing. A directory that lacks all certificate files is that of
+  9c8b573, and one of a sparse ledger that lacks a file is that of a ledger without certificates in that interval. Requiring them would withhold the blocks of intact
+  directories, and asking the ledger for them would send it through all saved history. Only a schedule declares that they existed, and it does so at any later start.
 
 The dense rule errs the other way for a directory of 43f87ef whose certificates start exactly at an interval. It withholds the earlier blocks until a schedule is declared.

@@ -5,7 +5,8 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Instant;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cistern_ledger::{Genesis, Header};
@@ -111,6 +112,8 @@ pub struct NodeHandle {
     pub(crate) pending_calls: Arc<PendingCalls>,
     pub(crate) memory_limit_bytes: u64,
     pub(crate) read_limits: Arc<ReadLimits>,
+    /// Whether any status since the start was ready. The node has then caught up on a replaced or outdated disk.
+    pub(crate) has_been_ready: Arc<AtomicBool>,
     /// The runtime that the node was started on.
     pub(crate) runtime: tokio::runtime::Handle,
 }
@@ -128,7 +131,21 @@ impl NodeHandle {
 
     /// Computes the node's status, readiness included, from the clocks at the time of the call.
     pub async fn get_status(&self) -> Result<NodeStatus, NodeStopped> {
-        self.call_driver(Command::GetStatus).await
+        let status = self.call_driver(Command::GetStatus).await?;
+        self.has_been_ready.fetch_or(status.protocol.ready, Ordering::Relaxed);
+        Ok(status)
+    }
+
+    /// Returns whether the node is ready, or has been since its start.
+    pub(crate) async fn has_caught_up(&self) -> Result<bool, NodeStopped> {
+        Ok(self.has_been_ready.load(Ordering::Relaxed) || self.get_status().await?.protocol.ready)
+    }
+
+    /// Samples the readiness until it is first seen. A new block keeps a node ready for many block intervals.
+    pub(crate) async fn record_first_readiness(&self) {
+        while self.has_caught_up().await == Ok(false) {
+            tokio::time::sleep(Duration::from_millis(self.genesis.ledger.get_block_interval_ms())).await;
+        }
     }
 
     /// Returns what the latest audit shows of the sealed ones among `epochs`. It needs a tokio runtime.

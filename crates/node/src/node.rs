@@ -196,6 +196,7 @@ fn create_components(mut config: NodeConfig, hooks: NodeHooks) -> Result<Compone
         pending_calls: store.get_pending_calls().clone(),
         memory_limit_bytes: config.memory_limit_bytes,
         read_limits: Arc::new(ReadLimits::new(config.memory_limit_bytes)),
+        has_been_ready: Arc::default(),
         runtime: tokio::runtime::Handle::current(),
     };
     let (seeds, clock_offset_ms) = (config.seeds, hooks.clock_offset_ms);

@@ -332,30 +332,41 @@ impl Directory {
 
     /// Renames an unreadable or damaged record that cannot be derived again to its next generation.
     pub fn preserve_record(&self, id: &FileId) -> Result<()> {
-        let (path, target) = (self.get_path(id), id.with_generation(self.count_generations(id).max(1)));
-        let result = self.file_system.rename_file(&path, &self.get_path(&target));
+        self.rename_generation(id, &id.with_generation(self.count_generations(id).max(1)))?;
+        self.sync_subdirectory(id.kind)
+    }
+
+    /// Succeeds also if `id` does not exist. The rename is not synced.
+    pub fn rename_generation(&self, id: &FileId, target: &FileId) -> Result<()> {
+        let path = self.get_path(id);
+        let result = self.file_system.rename_file(&path, &self.get_path(target));
         if ignore_not_found(result).map_err(map_io_error("rename", &path))?.is_some() {
-            self.record_length(&target, self.get_file_length(id));
+            self.record_length(target, self.get_file_length(id));
             self.record_length(id, None);
         }
-        self.sync_subdirectory(id.kind)
+        Ok(())
     }
 
     /// Returns the predecessors of a record that were unreadable when it was replaced and are readable now,
     /// oldest first.
     pub fn read_preserved_records<T: DeserializeOwned>(&self, id: &FileId) -> Vec<T> {
-        self.read_generations(id, Self::read_record)
+        self.read_generations(id, Self::read_record).into_iter().map(|entry| entry.1).collect()
     }
 
     /// Returns the unchecked bytes of the readable predecessors of a record.
     pub fn read_preserved_files(&self, id: &FileId) -> Vec<Vec<u8>> {
-        self.read_generations(id, Self::read_file)
+        self.read_generations(id, Self::read_file).into_iter().map(|entry| entry.1).collect()
     }
 
-    fn read_generations<T>(&self, id: &FileId, read: fn(&Self, &FileId) -> Result<Option<T>>) -> Vec<T> {
+    /// Returns the id and the result of `read` for each readable predecessor of a record, oldest first.
+    pub fn read_generations<T>(
+        &self,
+        id: &FileId,
+        read: fn(&Self, &FileId) -> Result<Option<T>>,
+    ) -> Vec<(FileId, T)> {
         let ids = (1..self.count_generations(id)).map(|generation| id.with_generation(generation));
         let had_fault = self.faults.contains_file(id);
-        let records = ids.filter_map(|id| read(self, &id).ok()?).collect();
+        let records = ids.filter_map(|id| Some((id.clone(), read(self, &id).ok()??))).collect();
         if !had_fault {
             self.faults.remove_file(id);
         }

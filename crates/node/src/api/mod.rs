@@ -77,9 +77,10 @@ pub async fn serve_api(listener: TcpListener, node: NodeHandle, config: ApiConfi
     let allowed_hosts =
         AllowedHosts { bound_ip: listener.local_addr()?.ip(), names: config.allowed_host_names };
     let memory_limit_bytes = node.memory_limit_bytes;
-    let router = create_router(node, config.max_request_bytes)
+    let router = create_router(node.clone(), config.max_request_bytes)
         .layer(middleware::from_fn_with_state(Arc::new(allowed_hosts), guard::refuse_other_sites));
-    Ok(connections::serve_connections(listener, router, memory_limit_bytes).await)
+    let server = connections::serve_connections(listener, router, memory_limit_bytes);
+    Ok(tokio::join!(server, node.record_first_readiness()).0)
 }
 
 fn create_router(node: NodeHandle, max_request_bytes: u64) -> Router {

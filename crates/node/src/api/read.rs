@@ -39,7 +39,7 @@ pub(super) struct StreamQuery {
     follow: bool,
 }
 
-/// Only a ready node declares a block absent. Any other may be catching up on a replaced or outdated disk.
+/// Only a node that has been ready declares a block absent. Any other may be catching up on a replaced or outdated disk.
 pub(super) async fn convert_error<T>(
     node: &NodeHandle,
     result: Result<T, StreamError>,
@@ -52,12 +52,15 @@ pub(super) async fn convert_error<T>(
         return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, error));
     };
     // The block may have arrived between `result` and the readiness.
-    let is_absent = node.get_status().await?.protocol.ready
+    let is_absent = node.has_caught_up().await?
         && matches!(node.load_body_info(height).await, Err(StreamError::AboveTip { .. }));
     let error = if is_absent {
         ApiError::new(StatusCode::NOT_FOUND, error)
     } else {
-        ApiError::new(StatusCode::SERVICE_UNAVAILABLE, format!("the node is not ready, and {error}"))
+        ApiError::new(
+            StatusCode::SERVICE_UNAVAILABLE,
+            format!("the node has not been ready yet, and {error}"),
+        )
     };
     Err(error.with_next_height(next_height))
 }

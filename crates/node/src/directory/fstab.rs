@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use super::mount_tables::{parse_fstab, parse_mountinfo};
+use super::mount_tables::{FstabEntry, parse_fstab, parse_mountinfo};
 
 /// Returns the empty mount point at or above `path` that `/etc/fstab` lists, if nothing is mounted on it or
 /// between it and `path`.
@@ -18,12 +18,16 @@ fn find_unmounted_entry(path: &Path, fstab: &[u8], mountinfo: &[u8]) -> Option<P
         Vec::from_iter(parse_mountinfo(mountinfo).filter(|mount| path.starts_with(&mount.mount_point)));
     let volumes =
         Vec::from_iter(mounts.iter().filter(|mount| !mounts.iter().any(|outer| mount.is_self_bind(outer))));
-    parse_fstab(fstab).find_map(|(source, mount_point)| {
+    parse_fstab(fstab).find_map(|FstabEntry { source, mount_point, subvolume }| {
         // An entry that binds a directory onto itself hides nothing.
         resolve_path(&mount_point).filter(|resolved_path| {
             source != mount_point
                 && path.starts_with(resolved_path)
                 && !volumes.iter().any(|volume| volume.mount_point.starts_with(resolved_path))
+                // A subvolume at its own path looks like a self-bind, and has the same files as one.
+                && !mounts.iter().any(|mount| {
+                    mount.mount_point == *resolved_path && Some(&mount.root) == subvolume.as_ref()
+                })
                 && has_no_file(resolved_path)
         })
     })
@@ -91,6 +95,13 @@ mod tests {
             find_unmounted_entry(&mount_point, format!("{field} {field} none bind").as_bytes(), b""),
             None
         );
+        for (subvolume, is_mounted) in
+            [(format!("@{field}"), true), (format!("/@{field}/"), true), ("@data".into(), false)]
+        {
+            let entry = format!("/dev/sda {field} btrfs noatime,subvol={subvolume} 0 0");
+            let result = find_unmounted_entry(&mount_point, entry.as_bytes(), self_bind.as_bytes());
+            assert_eq!(result.is_none(), is_mounted, "{subvolume}");
+        }
         fs::write(mount_point.join("data/file"), "").unwrap();
         assert_eq!(find_entry("a volume/other", ""), None);
     }

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 pub(super) struct Mount<'a> {
     device: &'a [u8],
     /// The directory of the file system that appears at `mount_point`.
-    root: PathBuf,
+    pub(super) root: PathBuf,
     pub(super) mount_point: PathBuf,
 }
 
@@ -33,14 +33,28 @@ pub(super) fn parse_mountinfo(table: &[u8]) -> impl Iterator<Item = Mount<'_>> {
     })
 }
 
-/// Returns the source and the mount point of each valid entry. A relative mount point is resolved as at boot.
-pub(super) fn parse_fstab(table: &[u8]) -> impl Iterator<Item = (PathBuf, PathBuf)> {
+/// A valid line of `fstab`.
+pub(super) struct FstabEntry {
+    pub(super) source: PathBuf,
+    /// A relative one is resolved as at boot.
+    pub(super) mount_point: PathBuf,
+    /// The btrfs option `subvol=`, as an absolute path.
+    pub(super) subvolume: Option<PathBuf>,
+}
+
+pub(super) fn parse_fstab(table: &[u8]) -> impl Iterator<Item = FstabEntry> {
     let is_number = |field: &&[u8]| str::from_utf8(field).is_ok_and(|text| text.parse::<i64>().is_ok());
     split_table(table).filter_map(move |fields| match fields[..] {
         [source, mount_point, kind, ..]
             if kind != b"swap" && fields.iter().skip(4).take(2).all(is_number) =>
         {
-            Some((decode_path(source), Path::new("/").join(decode_path(mount_point))))
+            let options = fields.get(3).copied().unwrap_or_default().split(|&byte| byte == b',');
+            let subvolume = options.filter_map(|option| option.strip_prefix(b"subvol=")).next_back();
+            Some(FstabEntry {
+                source: decode_path(source),
+                mount_point: Path::new("/").join(decode_path(mount_point)),
+                subvolume: subvolume.map(|path| Path::new("/").join(decode_path(path))),
+            })
         }
         _ => None,
     })
@@ -83,7 +97,7 @@ mod tests {
             b"a /caf\\303\\251\\050\\9 ext4\r\n  # b /comment ext4\nc /latin\xe9\x0c1\text4 ro 0 2\r\n\
             d /no-type\ne /bad-pass ext4 ro 0 x\nf relative ext4 ro 0 2 # note\ng /swap swap sw";
         let mount_points =
-            Vec::from_iter(parse_fstab(table).map(|(_, path)| path.into_os_string().into_vec()));
+            Vec::from_iter(parse_fstab(table).map(|entry| entry.mount_point.into_os_string().into_vec()));
         assert_eq!(mount_points, ["/café(\\9".as_bytes(), b"/latin\xe9\x0c1", b"/relative"]);
     }
 }

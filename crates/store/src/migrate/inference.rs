@@ -38,7 +38,7 @@ impl Store {
                 self.raw.require_heights(&self.remove_saved_heights(self.list_heights_with_headers()));
                 RangeSet::new()
             }
-            // A node keeps each unsaved epoch raw, apart from an imported prefix.
+            // A node keeps each unsaved epoch raw, apart from an imported prefix. That prefix is only unknown.
             None => {
                 let first_epoch = self.directory.list_indices(FileKind::RawLog).first().copied();
                 RangeSet::from_iter(Some(first_epoch.unwrap_or(u64::MAX).min(end_epoch - 1)..end_epoch))
@@ -63,7 +63,7 @@ impl Store {
     }
 
     /// Includes the heights of a lost tip.
-    fn list_heights_with_headers(&self) -> RangeSet<u64> {
+    pub(super) fn list_heights_with_headers(&self) -> RangeSet<u64> {
         let end_height = self.find_lost_tip_heights().map_or(self.get_next_height(), |heights| heights.end);
         RangeSet::from_iter((end_height > 0).then_some(0..end_height))
     }

@@ -10,7 +10,7 @@ mod version;
 
 use rangemap::RangeSet;
 
-pub(crate) use self::records::{OldRecords, RecentIds, remove_old_records};
+pub(crate) use self::records::{OldRecords, RecentIds, read_preserved_states, remove_old_records};
 pub(crate) use self::version::{raise_version, write_pending_format};
 use crate::error::Result;
 use crate::store::Store;
@@ -18,10 +18,13 @@ use crate::store::Store;
 impl Store {
     /// Sets, in memory, what the directory must hold according to `records` and to its files.
     pub(crate) fn derive_requirements(&self, records: &OldRecords) -> Result<()> {
-        let header_count = self.infer_header_count(records)?;
-        self.superblock.update_in_memory(|superblock| superblock.required_header_count = header_count);
+        self.require_headers(self.infer_header_count(records)?);
         self.infer_required_bodies(records)?;
         self.infer_required_certificates(records)?;
+        if !records.has_file_list() {
+            let heights = self.remove_known_heights(self.list_heights_with_headers());
+            self.superblock.update_in_memory(|superblock| superblock.unknown_heights = heights);
+        }
         if records.is_earlier_version {
             let next_height = self.find_first_unheld_height();
             self.superblock.update_in_memory(|superblock| superblock.inherited_next_height = next_height);

@@ -40,6 +40,13 @@ pub(super) struct State {
     saved_epochs: RangeSet<u64>,
 }
 
+impl State {
+    fn to_superblock(&self) -> Superblock {
+        let (verified_epochs, saved_epochs) = (self.verified_epochs.clone(), self.saved_epochs.clone());
+        Superblock { slice_id: self.slice_id, verified_epochs, saved_epochs, ..Default::default() }
+    }
+}
+
 #[derive(Deserialize)]
 pub(super) struct Holdings {
     pub raw_epochs: RangeSet<u64>,
@@ -120,12 +127,8 @@ impl OldRecords {
 
     /// Returns what the records state exactly. `default_slice_id` applies without a `state`.
     pub fn to_superblock(&self, default_slice_id: SliceId) -> Superblock {
-        let mut superblock = Superblock { slice_id: default_slice_id, ..Default::default() };
-        if let Some(state) = &self.state {
-            superblock.slice_id = state.slice_id;
-            superblock.verified_epochs = state.verified_epochs.clone();
-            superblock.saved_epochs = state.saved_epochs.clone();
-        }
+        let default = Superblock { slice_id: default_slice_id, ..Default::default() };
+        let mut superblock = self.state.as_ref().map_or(default, State::to_superblock);
         superblock.verified_intervals = self.details.verified_intervals.clone();
         let required = &mut superblock.required;
         required.raw_heights = self.details.raw_heights.clone();
@@ -143,17 +146,28 @@ impl OldRecords {
     }
 }
 
+/// Returns each `state` that was unreadable when it was replaced and is readable now, with its file, the newest first.
+pub(crate) fn read_preserved_states(directory: &Directory) -> Vec<(Superblock, Vec<FileId>)> {
+    let states = directory.read_generations(&FileKind::State.into(), Directory::read_record::<State>);
+    states.into_iter().rev().map(|(id, state)| (state.to_superblock(), vec![id])).collect()
+}
+
 /// Call it once the superblock is durable. `state` is the last, since it marks the migration as unfinished.
 pub(crate) fn remove_old_records(directory: &Directory, needs_recent_ids: bool) -> Result<()> {
     let blobs = [HOLDINGS_BLOB, DETAILS_BLOB, LOST_TIP_BLOB, SEALED_EPOCH_COUNT_BLOB, MANIFEST_EPOCHS_BLOB];
-    let kinds = [FileKind::RollbackMarker, FileKind::HoldingsCopy, FileKind::StateReserve, FileKind::State];
+    let kinds = [FileKind::RollbackMarker, FileKind::HoldingsCopy, FileKind::StateReserve];
     let blobs = blobs.into_iter().filter(|&name| !(needs_recent_ids && name == DETAILS_BLOB));
     for id in blobs.filter_map(FileId::from_blob_name).chain(kinds.map(FileId::from)) {
         if directory.count_generations(&id) > 0 {
             directory.remove_file(&id).and_then(|()| directory.sync_subdirectory(id.kind))?;
         }
     }
-    Ok(())
+    let id = FileKind::State.into();
+    match directory.get_file_length(&id) {
+        Some(_) if directory.faults.contains_file(&id) => directory.preserve_record(&id),
+        Some(_) => directory.remove_generation(&id).and_then(|()| directory.sync_subdirectory(id.kind)),
+        None => Ok(()),
+    }
 }
 
 fn read_blob<T: Default + DeserializeOwned>(directory: &Directory, name: &str) -> Result<T> {

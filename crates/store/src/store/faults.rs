@@ -104,7 +104,7 @@ impl Store {
         self.superblock.update(|_| {})
     }
 
-    pub(super) fn require_headers(&self, header_count: u64) {
+    pub(crate) fn require_headers(&self, header_count: u64) {
         self.superblock.update_in_memory(|superblock| {
             superblock.required_header_count = superblock.required_header_count.max(header_count);
         });

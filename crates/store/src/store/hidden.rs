@@ -118,6 +118,7 @@ impl Store {
         let previous = source.inspect_superblock(Clone::clone);
         self.superblock.update_in_memory(|superblock| {
             superblock.is_leaving |= previous.is_leaving;
+            superblock.unknown_heights.extend(previous.unknown_heights);
             superblock.inherited_next_height =
                 superblock.inherited_next_height.max(previous.inherited_next_height);
         });

@@ -10,12 +10,22 @@ use super::{Store, truncate_set};
 use crate::error::{Damage, LostData, Result, catch_damage};
 use crate::file_id::{FileId, FileKind};
 use crate::format::FormatError;
-use crate::superblock::{RequiredData, Superblock};
+use crate::superblock::{RequiredData, Superblock, subtract_set};
 
 impl Store {
     /// Returns the raw bodies that damage has removed, unless they are stored again or their epoch is saved.
     pub fn get_lost_raw_heights(&self) -> RangeSet<u64> {
         truncate_set(self.remove_saved_heights(self.raw.get_lost_heights()), self.get_next_height())
+    }
+
+    /// Returns the unsaved heights that the directory may have held raw before it had a superblock, and lacks now.
+    /// An `import` leaves the same files as the loss of their bodies.
+    pub fn get_unknown_raw_heights(&self) -> RangeSet<u64> {
+        self.remove_known_heights(self.inspect_superblock(|superblock| superblock.unknown_heights.clone()))
+    }
+
+    pub(crate) fn remove_known_heights(&self, heights: RangeSet<u64>) -> RangeSet<u64> {
+        subtract_set(&self.remove_saved_heights(heights), &self.get_raw_heights())
     }
 
     pub(crate) fn remove_saved_heights(&self, mut heights: RangeSet<u64>) -> RangeSet<u64> {

@@ -153,6 +153,11 @@ impl Store {
         };
         let superblock = Arc::new(SuperblockStore::new(directory.clone(), copies, superblock));
         let unlisted_subdirectories = directory.scan_files()?;
+        for (preserved, ids) in
+            [Copies::read_preserved(&directory), migrate::read_preserved_states(&directory)].concat()
+        {
+            superblock.merge_preserved(preserved, ids);
+        }
         let is_new = !directory.is_established();
         let is_earlier_version = old_records.as_ref().is_some_and(|records| records.is_earlier_version);
         if old_records.is_some()
@@ -289,12 +294,13 @@ impl Store {
         let _guard = self.sync_lock.lock();
         // Taken first, so that everything is durable before the superblock requires it.
         let (required, cursor) = (self.collect_requirements(), self.get_cursor());
-        let suspect_epochs = self.list_suspect_epochs();
+        let (suspect_epochs, unknown_heights) = (self.list_suspect_epochs(), self.get_unknown_raw_heights());
         let verified_intervals = self.headers.certificates.get_verified_intervals();
         self.sync_blocks()?;
         self.superblock.update(|superblock| {
             (superblock.required, superblock.suspect_epochs) = (required, suspect_epochs);
-            superblock.verified_intervals = verified_intervals;
+            (superblock.verified_intervals, superblock.unknown_heights) =
+                (verified_intervals, unknown_heights);
             superblock.advance_tip(&cursor);
         })?;
         self.headers.certificates.save_summaries()

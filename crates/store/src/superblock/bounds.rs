@@ -8,7 +8,7 @@ use rangemap::{RangeMap, RangeSet};
 
 use super::Superblock;
 
-/// With seven sets and one map of this many ranges, a record has under 200 KiB.
+/// With eight sets and one map of this many ranges, a record has under 200 KiB.
 const MAX_RANGE_COUNT: usize = 1024;
 
 impl Superblock {
@@ -18,6 +18,7 @@ impl Superblock {
         bounded.saved_epochs = remove_shortest_ranges(&self.saved_epochs);
         bounded.verified_intervals = remove_shortest_ranges(&self.verified_intervals);
         bounded.suspect_epochs = fill_shortest_gaps(&self.suspect_epochs);
+        bounded.unknown_heights = fill_shortest_gaps(&self.unknown_heights);
         bounded.required.raw_heights = fill_shortest_gaps(&required.raw_heights);
         bounded.required.certificate_heights = merge_masks(&required.certificate_heights);
         // The summaries list these intervals too, and any peer supplies a manifest.
@@ -69,13 +70,14 @@ mod tests {
             certificate_heights: ranges.map(|range| (range.clone(), range.collect())).collect(),
             manifest_epochs: set.clone(),
         };
-        let [verified_epochs, saved_epochs, verified_intervals, suspect_epochs] =
-            [(); 4].map(|()| set.clone());
+        let [verified_epochs, saved_epochs, verified_intervals, suspect_epochs, unknown_heights] =
+            [(); 5].map(|()| set.clone());
         let superblock = Superblock {
             verified_epochs,
             saved_epochs,
             verified_intervals,
             suspect_epochs,
+            unknown_heights,
             required,
             ..Default::default()
         };

@@ -2,10 +2,12 @@
 //!
 //! ```text
 //! superblock, superblock.1, superblock.2   record: | sequence number | superblock |, and then spare bytes
+//! superblock.3 to .5, and so on            a set of copies of which none was valid, and any was unreadable
 //! ```
 //!
 //! Crash behavior: an update overwrites and syncs one copy after the other, the newest one last. A power loss
 //! therefore tears at most one, and the valid copy with the highest sequence number is the old or the new state.
+//! An unreadable set is renamed before the first update, and is removed once its merge is durable.
 
 use super::Superblock;
 use crate::directory::Directory;
@@ -25,14 +27,33 @@ const MAX_COPY_BYTES: usize = 200 << 10;
 pub(crate) struct Copies {
     sequence_numbers: [Option<u64>; COPY_COUNT],
     next_sequence_number: u64,
+    /// Whether no copy was valid, and any may become readable again.
+    needs_preservation: bool,
 }
 
 impl Copies {
     /// Also returns the newest valid superblock. If copies exist and none is valid, it adds their damage to `damage`.
     pub fn read(directory: &Directory, damage: &mut Vec<Damage>) -> Result<(Self, Option<Superblock>)> {
+        Self::read_set(directory, 0, damage)
+    }
+
+    /// Returns the newest superblock and the files of each preserved set that is readable now, the newest set first.
+    pub fn read_preserved(directory: &Directory) -> Vec<(Superblock, Vec<FileId>)> {
+        let read_set = |set| {
+            let superblock = Self::read_set(directory, set, &mut Vec::new()).ok()?.1?;
+            Some((superblock, Vec::from_iter((0..COPY_COUNT).map(|index| get_set_id(set, index)))))
+        };
+        (1..count_sets(directory)).rev().filter_map(read_set).collect()
+    }
+
+    fn read_set(
+        directory: &Directory,
+        set: usize,
+        damage: &mut Vec<Damage>,
+    ) -> Result<(Self, Option<Superblock>)> {
         let (mut copies, mut newest, mut copy_damage) = (Self::default(), None, Vec::new());
         for index in 0..COPY_COUNT {
-            match catch_damage(directory.read_record::<(u64, Superblock)>(&get_copy_id(index)))? {
+            match catch_damage(directory.read_record::<(u64, Superblock)>(&get_set_id(set, index)))? {
                 Ok(Some((sequence_number, superblock))) => {
                     copies.sequence_numbers[index] = Some(sequence_number);
                     if sequence_number >= copies.next_sequence_number {
@@ -44,12 +65,22 @@ impl Copies {
                 Err(damage) => copy_damage.push(damage),
             }
         }
-        damage.extend(copy_damage.into_iter().filter(|_| newest.is_none()));
+        copy_damage.retain(|_| newest.is_none());
+        copies.needs_preservation = copy_damage.iter().any(|damage| !damage.cause.is_permanent());
+        damage.extend(copy_damage);
         Ok((copies, newest))
     }
 
     /// Writes every copy, and succeeds if any has `superblock` durably.
     pub fn write(&mut self, directory: &Directory, superblock: &Superblock) -> Result<()> {
+        if self.needs_preservation {
+            let set = count_sets(directory);
+            for index in 0..COPY_COUNT {
+                directory.rename_generation(&get_copy_id(index), &get_set_id(set, index))?;
+            }
+            directory.sync_subdirectory(FileKind::Superblock)?;
+            self.needs_preservation = false;
+        }
         let sequence_number = self.next_sequence_number;
         self.next_sequence_number = sequence_number.saturating_add(1);
         let record = encode_copy(directory, sequence_number, superblock);
@@ -81,7 +112,16 @@ impl Copies {
 }
 
 fn get_copy_id(index: usize) -> FileId {
-    FileId::from(FileKind::Superblock).with_generation(index as u32)
+    get_set_id(0, index)
+}
+
+fn get_set_id(set: usize, index: usize) -> FileId {
+    FileId::from(FileKind::Superblock).with_generation((set * COPY_COUNT + index) as u32)
+}
+
+/// Includes set 0, which has the current copies.
+fn count_sets(directory: &Directory) -> usize {
+    (directory.count_generations(&get_copy_id(0)) as usize).div_ceil(COPY_COUNT).max(1)
 }
 
 fn encode_copy(directory: &Directory, sequence_number: u64, superblock: &Superblock) -> Vec<u8> {

@@ -2,6 +2,7 @@
 
 mod bounds;
 mod copies;
+mod merge;
 
 use std::sync::Arc;
 
@@ -13,8 +14,10 @@ use rangemap::{RangeMap, RangeSet};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::copies::Copies;
+pub(crate) use self::merge::subtract_set;
 use crate::directory::Directory;
 use crate::error::Result;
+use crate::file_id::{FileId, FileKind};
 
 /// How the slice id was chosen.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +60,8 @@ pub struct Superblock {
     pub(crate) verified_intervals: RangeSet<u64>,
     /// The epochs whose log may index a damaged body, so that an open must read it to know what is present.
     pub(crate) suspect_epochs: RangeSet<u64>,
+    /// The unsaved heights without a body, of which no record states whether the directory ever held them raw.
+    pub(crate) unknown_heights: RangeSet<u64>,
     pub(crate) required: RequiredData,
 }
 
@@ -91,6 +96,8 @@ pub(crate) struct SuperblockStore {
 struct Writer {
     copies: Copies,
     durability: Durability,
+    /// The preserved records that the current value includes. The next write removes them.
+    merged_ids: Vec<FileId>,
 }
 
 #[derive(PartialEq)]
@@ -108,8 +115,16 @@ impl SuperblockStore {
         Self {
             directory,
             current: superblock.into(),
-            writer: Writer { copies, durability: Durability::Written }.into(),
+            writer: Writer { copies, durability: Durability::Written, merged_ids: Vec::new() }.into(),
         }
+    }
+
+    /// Merges `preserved`, which was read from the files `ids`.
+    pub fn merge_preserved(&self, preserved: Superblock, ids: Vec<FileId>) {
+        let mut writer = self.writer.lock();
+        self.current.write().merge_preserved(preserved, &self.directory);
+        writer.durability = Durability::Dirty;
+        writer.merged_ids.extend(ids);
     }
 
     pub fn inspect<T>(&self, inspect: impl FnOnce(&Superblock) -> T) -> T {
@@ -127,6 +142,11 @@ impl SuperblockStore {
             writer.durability = Durability::Dirty;
             writer.copies.write(&self.directory, &superblock)?;
             writer.durability = Durability::Synced;
+            if !writer.merged_ids.is_empty() {
+                writer.merged_ids.retain(|id| self.directory.remove_generation(id).is_err());
+                // If this fails, a power loss repeats the merge, which requires more and releases no raw epoch.
+                _ = self.directory.sync_subdirectory(FileKind::Superblock);
+            }
         }
         *self.current.write() = superblock;
         Ok(())

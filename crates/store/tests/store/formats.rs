@@ -45,6 +45,7 @@ fn encoding_is_pinned() {
                 format!("018604{tip_id}8704"),                // The tip at height 518, and 519 headers.
                 "00000000".to_owned(), // No pin, no halt, not leaving, nothing inherited.
                 "0103040001000200".to_owned(), // Verified epochs 3..4, none saved, verified intervals 0..2, none suspect.
+                "00".to_owned(),               // No unknown heights.
                 "028204840485048704".to_owned(), // Raw heights 514..516 and 517..519.
                 format!("010002020002fe{}", "ff".repeat(31)), // The files and the masks of intervals 0..2.
                 format!("02037e{}00", "00".repeat(31)), // The mask of interval 2, and no manifest.

@@ -173,3 +173,35 @@ fn full_disk_postpones_the_migration_until_a_prune_frees_space() {
         assert_migrated(&file_system);
     }
 }
+
+#[test]
+fn state_that_is_unreadable_during_the_migration_is_merged_later() {
+    let chain = create_chain();
+    for release in RELEASES {
+        let file_system = load_fixture(release);
+        file_system.set_faults(Faults { inaccessible_prefix: Some("state"), ..Default::default() });
+        assert!(chain.open_store(&file_system).get_verified_epochs().is_empty());
+        file_system.set_faults(Faults::default());
+        assert_whole(&chain, &chain.open_store(&file_system), release);
+        assert_migrated(&file_system);
+    }
+}
+
+#[test]
+fn oldest_logs_that_no_record_lists_are_unknown_until_they_are_stored_or_saved() {
+    let chain = create_chain();
+    for release in &RELEASES[..2] {
+        let file_system = load_fixture(release);
+        for name in ["0.log", "0.complete", "1.log", "1.complete"] {
+            file_system.delete_file(&format!("raw/000000000{name}"));
+        }
+        drop(chain.open_store(&file_system));
+        let store = chain.open_store(&file_system);
+        assert!(store.get_unknown_raw_heights().into_iter().flatten().eq(0..240), "{release}");
+        chain.write_bodies(&store, 0..120);
+        assert!(store.get_unknown_raw_heights().into_iter().flatten().eq(120..240), "{release}");
+        store.mark_epochs_saved(1..2).and_then(|()| store.sync()).unwrap();
+        store.unmark_epochs_saved(1..2).unwrap();
+        assert!(store.get_unknown_raw_heights().is_empty(), "{release}");
+    }
+}

@@ -3,7 +3,7 @@
 use cistern_ledger::BlockPin;
 use cistern_store::{Store, Superblock};
 
-use crate::chain::{Chain, SUPERBLOCK_NAMES};
+use crate::chain::{Chain, ROOT, SUPERBLOCK_NAMES, build_options};
 use crate::memory_file_system::{Faults, MemoryFileSystem};
 
 /// Returns a directory with a pin, a pruned epoch, a raw epoch and a tail.
@@ -103,4 +103,77 @@ fn nothing_is_released_without_a_valid_copy_until_it_is_saved_again() {
     assert_eq!(get_superblock(&store).inherited_next_height, 0);
     store.mark_epochs_saved(0..1).unwrap();
     assert!(store.get_lost_raw_heights().is_empty());
+}
+
+fn create_read_faults() -> Faults {
+    Faults { inaccessible_prefix: Some("superblock"), ..Default::default() }
+}
+
+fn count_copies(file_system: &MemoryFileSystem) -> usize {
+    file_system.list_files().keys().filter(|name| name.starts_with("superblock")).count()
+}
+
+#[test]
+fn unreadable_superblock_is_merged_once_when_it_is_readable_again() {
+    let (chain, file_system, expected) = populate_directory();
+    let store = chain.open_store(&file_system);
+    store.mark_epochs_verified(0..1).and_then(|()| store.record_halt(expected.pin.unwrap())).unwrap();
+    store.update_superblock(|superblock| superblock.is_leaving = true).unwrap();
+    drop(store);
+    file_system.set_faults(create_read_faults());
+    chain.open_store(&file_system).mark_epochs_verified(1..2).unwrap();
+    file_system.set_faults(Faults::default());
+
+    // Epoch 1 is still raw, and a submission may have withdrawn its saved mark.
+    let store = chain.open_store(&file_system);
+    assert!(store.get_verified_epochs().into_iter().flatten().eq(0..2));
+    assert!(store.get_saved_epochs().into_iter().flatten().eq(0..1));
+    let Superblock { pin, halt, is_leaving, .. } = get_superblock(&store);
+    assert_eq!((pin, halt, is_leaving), (expected.pin, expected.pin, true));
+    assert_eq!((store.check_integrity().unwrap().damage, count_copies(&file_system)), (vec![], 3));
+    store.unmark_epochs_saved(0..1).unwrap();
+    let store = chain.open_store(&file_system.copy_after_power_loss(0.0, 0));
+    assert!(store.get_saved_epochs().is_empty());
+    assert!(store.get_verified_epochs().into_iter().flatten().eq(0..2));
+}
+
+#[test]
+fn unreadable_superblock_survives_a_power_loss_at_any_write() {
+    let (chain, original, expected) = populate_directory();
+    let open_store = |file_system: &MemoryFileSystem, faults: Faults, write_count: u64| {
+        file_system.set_faults(Faults { failing_writes: write_count..u64::MAX, ..faults });
+        drop(Store::open_with(ROOT, &chain.genesis, build_options(file_system)));
+    };
+    for write_count in 0..40 {
+        for seed in 0..4 {
+            let file_system = original.copy_after_kill();
+            open_store(&file_system, create_read_faults(), write_count);
+            let file_system = file_system.copy_after_power_loss(0.5, seed);
+            open_store(&file_system, Faults::default(), 4 * seed + write_count % 4 + 5);
+            let store = chain.open_store(&file_system.copy_after_power_loss(0.5, seed));
+            assert_eq!(store.get_pin(), expected.pin, "{write_count}, {seed}");
+            assert!(store.get_saved_epochs().contains(&0), "{write_count}, {seed}");
+        }
+    }
+}
+
+#[test]
+fn merge_releases_only_the_data_that_the_directory_never_held() {
+    let (chain, file_system) = (Chain::new(7, 2), MemoryFileSystem::default());
+    let store = chain.open_with_headers(&file_system);
+    chain.write_bodies(&store, 4..7);
+    (0..3).for_each(|epoch| store.write_slice(epoch, &chain.encode_slice(epoch)).unwrap());
+    drop(store);
+    file_system.set_faults(create_read_faults());
+    let store = chain.open_store(&file_system);
+    assert!(store.get_lost_raw_heights().into_iter().flatten().eq(0..4));
+    chain.write_bodies(&store, 2..4);
+    drop(store);
+    file_system.set_faults(Faults::default());
+    for name in ["1.log", "1.complete", "2.log", "2.complete"] {
+        file_system.delete_file(&format!("raw/000000000{name}"));
+    }
+    let store = chain.open_store(&file_system);
+    assert!(store.get_lost_raw_heights().into_iter().flatten().eq(2..6));
+    assert!(store.get_unknown_raw_heights().is_empty());
 }

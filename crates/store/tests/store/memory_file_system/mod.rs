@@ -32,6 +32,8 @@ pub struct Faults {
     pub unsyncable_inode: Option<usize>,
     /// A file or directory, by its path within the data directory, whose opening fails with `EIO`.
     pub inaccessible_name: Option<String>,
+    /// The start of the names of further such files.
+    pub inaccessible_prefix: Option<&'static str>,
     /// Whether every open and read fails with `EIO`.
     pub is_device_absent: bool,
     /// Whether opening a file for writing fails with `EROFS`.
@@ -66,7 +68,12 @@ impl State {
     fn check_access(&self, path: &Path) -> io::Result<()> {
         let is_inaccessible =
             self.faults.inaccessible_name.as_ref().is_some_and(|name| Path::new(ROOT).join(name) == path);
-        inject_media_error(is_inaccessible || self.faults.is_device_absent)
+        let name = path.strip_prefix(ROOT).ok().and_then(Path::to_str).unwrap_or_default();
+        let has_prefix = self
+            .faults
+            .inaccessible_prefix
+            .is_some_and(|prefix| name.starts_with(prefix) && !name.ends_with(".tmp"));
+        inject_media_error(is_inaccessible || has_prefix || self.faults.is_device_absent)
     }
 
     fn begin_write(&mut self) -> io::Result<()> {
