@@ -1,0 +1,39 @@
+//! Durability: proofs that epochs are saved, pruning, audits, drains, and the end of a join.
+
+use crate::protocol::Protocol;
+
+impl Protocol {
+    pub(super) fn poll_pruning(&mut self) {
+        let Self { node, peering, fetcher, actions, .. } = self;
+        let partial_epoch = self.saver.review_decoded_epoch(node, peering, fetcher, &self.rebuild);
+        self.pruner.poll(node, actions, &self.rebuild, &self.streams, partial_epoch);
+    }
+
+    pub(super) fn poll_proofs(&mut self, is_tick: bool) {
+        let Self { node, peering, fetcher, actions, .. } = self;
+        self.saver.poll(node, peering, fetcher, actions);
+        self.drain.iter_mut().for_each(|drain| drain.poll(node, peering, fetcher, actions));
+        self.coverage.poll(node, peering, fetcher, actions, &self.rebuild, &mut self.reads, is_tick);
+    }
+
+    /// Ends the join only on current offers: a node that has its slices can be ready between two reviews of them.
+    pub(super) fn review_join(&mut self) {
+        if self.retention.has_joined || !self.has_finished_join() {
+            return;
+        }
+        let (audited_count, output_heights) =
+            (self.coverage.get_audited_epoch_count(), self.streams.get_output_heights());
+        self.retention.request_review();
+        self.retention.review_epochs(
+            &self.node,
+            &self.peering,
+            &mut self.fetcher,
+            audited_count,
+            output_heights,
+        );
+        self.retention.has_joined = self.has_finished_join();
+        if self.retention.has_joined {
+            self.announcer.end_join(&self.node);
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! Sealed history: slice copies, partial reads, rebuilds, the node's own slices, and delivery.
+
+use crate::protocol::Protocol;
+
+impl Protocol {
+    pub(super) fn poll_manifests(&mut self, is_review_due: bool) {
+        let Self { node, peering, fetcher, actions, .. } = self;
+        self.manifests.poll(node, peering, fetcher, actions, &mut self.slices, is_review_due);
+    }
+
+    pub(super) fn review_manifest_checks(&mut self) {
+        let Self { node, fetcher, .. } = self;
+        let checker = &mut self.manifests.checker;
+        checker.review_checks(node, fetcher, &self.rebuild, &mut self.reads, self.retention.has_joined);
+        (self.needs.checked_epoch, self.needs.reads.test) =
+            (checker.get_checked_epoch(), checker.get_tested_symbols());
+        if self.announcer.set_tested_epochs(checker.list_tested_epochs()) {
+            self.announcer.refresh(node);
+        }
+    }
+
+    pub(super) fn poll_reads(&mut self) {
+        let Self { node, peering, fetcher, actions, .. } = self;
+        let is_rebuilding = !self.needs.coded_epochs.is_empty();
+        for epoch in self.reads.poll(node, peering, fetcher, actions, &self.needs.reads, is_rebuilding) {
+            self.streams.mark_unreadable(node.get_time(), &node.local, epoch);
+            self.coverage.repairer.handle_failed_peel(node, epoch);
+            self.manifests.checker.handle_failed_peel(&mut self.reads, epoch);
+            self.are_needs_outdated = true;
+        }
+    }
+
+    pub(super) fn deliver_blocks(&mut self) {
+        let Self { node, peering, fetcher, actions, .. } = self;
+        self.streams.deliver_blocks(
+            node,
+            peering,
+            fetcher,
+            actions,
+            &self.rebuild,
+            &self.reads,
+            &self.slices,
+            &mut self.certificates,
+        );
+    }
+
+    pub(super) fn poll_slices(&mut self) {
+        let Self { node, peering, fetcher, actions, .. } = self;
+        let is_joining = self.manifests.join.owns_slice_id(node);
+        self.slices.poll(node, peering, fetcher, actions, &self.rebuild, is_joining);
+        self.manifests.checker.poll(node, fetcher, actions, &self.rebuild, &mut self.reads);
+    }
+
+    pub(super) fn poll_rebuild(&mut self, is_tick: bool) {
+        let Self { node, fetcher, actions, .. } = self;
+        self.rebuild.poll(
+            node,
+            fetcher,
+            actions,
+            &self.needs.coded_epochs,
+            self.needs.disk_epoch,
+            &self.streams,
+            is_tick,
+        );
+        self.bodies.poll_deferred(node, fetcher, actions);
+        if !self.serving.has_bulk_backlog() {
+            self.rebuild.offer_symbols(node, fetcher, actions);
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! Deriving the node's demand for peers from the work of the other components.
+
+use crate::protocol::Protocol;
+use crate::protocol::demand::PeerNeed;
+
+impl Protocol {
+    pub(super) fn review_demand(&mut self) {
+        let need = self.get_peer_need();
+        let is_discovery_limited =
+            need == PeerNeed::Following && self.manifests.join.is_discovery_limited(&self.node);
+        self.peering.set_discovery_limited(self.node.now, is_discovery_limited);
+        self.demand.poll(&self.node, &mut self.peering, &self.fetcher, &mut self.actions, need);
+    }
+
+    fn get_peer_need(&self) -> PeerNeed {
+        let Self { node, fetcher, .. } = self;
+        // Part of a raw epoch stays on disk until enough holders are connected to replace it by droplets.
+        let find_partial_epoch = || {
+            let local = &node.local;
+            local.iter_partial_raw_epochs().find(|&epoch| local.has_slice(epoch))
+        };
+        let raw_epoch = self.needs.raw_epochs.iter().find(|&&epoch| !node.local.lacks_only_new_bodies(epoch));
+        if let Some(&epoch) = self.needs.coded_epochs.first().or(raw_epoch) {
+            // A paused audit would count a replaced holder as one that has left.
+            let may_replace_peers = !self.coverage.is_audit_paused;
+            PeerNeed::Rebuilding {
+                epoch,
+                is_stalled: may_replace_peers && self.rebuild.has_stalled_epoch(),
+                is_peer_limited: may_replace_peers && self.rebuild.is_peer_limited,
+            }
+        } else if let Some(epoch) =
+            self.coverage.get_epoch(node).or(self.saver.find_unsaved_epoch(node)).or_else(find_partial_epoch)
+        {
+            PeerNeed::Checking { epoch }
+        } else if let Some(epoch) = self.certificates.find_searched_epoch(node) {
+            PeerNeed::Checking { epoch }
+        } else if !self.manifests.join.get_deferred_epochs().is_empty() {
+            // The join finds its own holders, and a search for a newer tip would replace them.
+            PeerNeed::Following
+        } else if self.readiness.needs_drawn_clocks
+            || self.drain.as_ref().is_some_and(|drain| drain.successors.is_empty())
+        {
+            PeerNeed::DrawingWitnesses
+        } else if self.missing_watch.is_stalled() || self.is_tip_stale() {
+            PeerNeed::Searching
+        } else if self.load.needs_clients(&fetcher.peers) {
+            PeerNeed::Relaying
+        } else if self.demand.is_lagging(node) {
+            PeerNeed::Lagging
+        } else {
+            PeerNeed::Following
+        }
+    }
+}
