@@ -19,10 +19,9 @@ use tokio::time::sleep;
 
 use crate::clock::read_clocks;
 use crate::config::NodeConfig;
-use crate::executor::layout::read_layout;
-use crate::executor::slices::compare_samples;
+use crate::encoding::{compare_samples, read_layout};
+use crate::error::NodeError;
 use crate::import::{ArchiveReader, BlockRun, ImportError, ImportInput, Spool};
-use crate::node::NodeError;
 use crate::seeds::resolve_seeds;
 use crate::transport::{SocketLimits, Transport};
 

@@ -14,12 +14,12 @@ use cistern_protocol::memory::{MemoryBudget, PayloadLimits, compute_min_memory_l
 use cistern_protocol::peers::{PeeringConfig, Scope};
 use cistern_protocol::{Config, JoinConfig};
 
-use crate::executor::OutputConfig;
-use crate::hooks::ConnectionHook;
+use crate::error::NodeError;
 use crate::machine_memory::MachineMemory;
-use crate::node::NodeError;
+use crate::output_config::OutputConfig;
 use crate::seeds::{is_valid_seed, iter_literal_scopes};
-use crate::signer::{ManifestSigner, compute_signing_bytes, validate_signers};
+use crate::signing::{ManifestSigner, compute_signing_bytes, validate_signers};
+use crate::transport::hooks::ConnectionHook;
 use crate::transport::{SocketLimits, Transport, TransportConfig};
 
 /// The default of [`NodeConfig::max_holders_per_subnet`].
@@ -128,7 +128,7 @@ impl NodeConfig {
             tracing::warn!("{error}");
         }
         let slice_count = self.genesis.coding.slice_count;
-        validate_signers(self).map_err(NodeError::InvalidConfig)?;
+        validate_signers(&self.genesis, &self.manifest_signers).map_err(NodeError::InvalidConfig)?;
         let min_limit_bytes = compute_min_memory_limit(&self.genesis);
         let signing_limit_bytes = min_limit_bytes + self.get_signing_bytes();
         let cause = if self.memory_limit_bytes < min_limit_bytes {

@@ -9,8 +9,8 @@ use cistern_code::SliceId;
 use cistern_ledger::Genesis;
 use cistern_store::{Store, StoreError, StoreOptions};
 
+use crate::error::NodeError;
 use crate::fork::{self, ForkError};
-use crate::node::NodeError;
 
 /// The slice id that the operator has assigned, as a little-endian `u32`.
 const ASSIGNED_SLICE_ID_BLOB: &str = "assigned-slice-id";
@@ -50,6 +50,11 @@ pub(crate) fn open_directory<E: From<StoreError> + From<ForkError>>(
         tracing::warn!("cannot record slice id {slice_id}: {error}");
     }
     Ok(store)
+}
+
+/// Fails if the directory of `store` is halted, or contradicts a pin.
+pub fn check_not_halted(store: &Store) -> Result<(), NodeError> {
+    fork::check_directory(store)
 }
 
 /// Handles [`StoreError::DirectoryDetached`] once its store is dropped. If `path` is a data directory now, this records

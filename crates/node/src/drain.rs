@@ -3,7 +3,8 @@
 use cistern_protocol::{DrainStatus, LocalError};
 use futures_util::future::try_join_all;
 
-use crate::handle::{Command, NodeHandle, NodeStopped};
+use crate::error::NodeStopped;
+use crate::handle::{Command, NodeHandle};
 use crate::seeds::resolve_seed;
 
 /// Each successor is dialed, and sends back all that the node holds raw.

@@ -15,13 +15,14 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::{JoinSet, spawn_blocking, yield_now};
 use tokio::time::{Instant, Sleep, sleep};
 
-use crate::block_stream::{BlockStream, StreamError, StreamRequest, check_readable};
 use crate::clock::{read_clocks, read_max_clock_error_ms};
+use crate::error::NodeError;
 use crate::executor::{Executor, Report, create_channel_sink};
+use crate::handle::block_stream::BlockStream;
 use crate::handle::{Command, NodeHandle, NodeStatus};
 use crate::manifests::ManifestProgress;
-use crate::node::NodeError;
 use crate::seeds::resolve_seeds;
+use crate::stream_request::{MAX_READ_COUNT, StreamError, StreamRequest, check_readable};
 use crate::transport::Transport;
 
 /// Unused pool memory is released after an interval in which the sockets carried few bytes. At that rate the
@@ -40,9 +41,6 @@ const MAX_BUSY_TIME: Duration = Duration::from_micros(500);
 const HALT_LINGER_TIME: Duration = Duration::from_secs(3);
 /// It continues for up to this long in total while a peer of that branch is connected, and has not halted.
 const MAX_HALT_LINGER_TIME: Duration = Duration::from_secs(30);
-
-/// The bound on open streams of one block. Each may have a thread.
-pub(crate) const MAX_READ_COUNT: usize = 128;
 
 /// `Break` carries the result of [`crate::Node::wait`].
 type Flow = ControlFlow<Result<(), NodeError>>;
@@ -371,7 +369,7 @@ impl Driver {
     fn get_status(&self) -> NodeStatus {
         let counters = self.node.transport.get_counters();
         NodeStatus {
-            version: crate::VERSION.to_owned(),
+            version: env!("CARGO_PKG_VERSION").to_owned(),
             // The process may have been paused since the batch started.
             protocol: self.node.protocol.get_status(read_clocks(self.node.clock_offset_ms)),
             stored_bytes: self.node.store.get_stored_bytes(),

@@ -9,8 +9,8 @@ use cistern_store::{Store, StoreError};
 
 pub(crate) use self::certifiers::{Certifiers, allows_handovers, find_probe_height};
 use self::certifiers::{is_certified_by, is_within_trusting_period, list_term_ends};
-pub(crate) use self::halt::prepare_directory;
-pub use self::halt::{ClearedHalt, ForkError, check_not_halted, clear_halt};
+pub use self::halt::{ClearedHalt, ForkError, clear_halt};
+pub(crate) use self::halt::{check_directory, prepare_directory};
 
 /// What certified conflicting headers show about their branch and the pin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,5 +1,8 @@
 //! The interface through which other tasks and threads use a running node.
 
+pub(crate) mod block_stream;
+pub(crate) mod single_read;
+
 use std::io::{Cursor, Read, Seek, SeekFrom};
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -17,11 +20,13 @@ use serde::{Deserialize, Serialize};
 use tempfile::{SpooledData, SpooledTempFile};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::block_stream::{BlockStream, BodyInfo, StreamError, StreamRequest};
-use crate::executor::{OutputError, ProofPrefix, SubmitError};
+use crate::error::{NodeError, NodeStopped};
+use crate::executor::{ProofPrefix, SubmitError};
+use crate::handle::block_stream::BlockStream;
+use crate::handle::single_read::{ReadLimits, open_read};
 use crate::manifests::{ManifestProgress, ManifestSubmission, SubmitManifestError};
-use crate::node::NodeError;
-use crate::single_read::{ReadLimits, open_read};
+use crate::output_config::OutputError;
+use crate::stream_request::{BodyInfo, StreamError, StreamRequest};
 
 /// The state of a node at one instant.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,11 +72,6 @@ impl NodeStatus {
         self
     }
 }
-
-/// The node has stopped or is stopping.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the node has stopped")]
-pub struct NodeStopped;
 
 /// A submitted block stream, in memory or in a file.
 pub(crate) trait RecordSource: Read + Seek + Send {}

@@ -40,7 +40,7 @@ pub use self::spool::Spool;
 pub use self::stop::StopFlag;
 use self::writer::RunWriter;
 use crate::directory::open_directory;
-use crate::executor::layout::MAX_RESIDENT_HEADER_COUNT;
+use crate::encoding::MAX_RESIDENT_HEADER_COUNT;
 use crate::first_hand::add_first_hand_heights;
 use crate::fork::{Fork, ForkError};
 

@@ -1,17 +1,53 @@
 //! A Cistern node as a library. [`Node::start`] runs one on the caller's tokio runtime, and its [`NodeHandle`]
 //! submits and streams blocks. `docs/integrating.md` is the guide, and `examples/payments.rs` a complete program.
+//!
+//! A module imports only those below it in this table. `tests/layers.rs` reads the table and checks that.
+//!
+//! | Module | Contents |
+//! | --- | --- |
+//! | `api` | The HTTP API and the status page |
+//! | `node` | Start and stop |
+//! | `archive_check` | Whether the network has saved an archive |
+//! | `signer` | The thread that signs manifests |
+//! | `driver` | The loop between the protocol, the transport and the executor |
+//! | `hooks` | A test network's changes to a node |
+//! | `drain` | The calls that retire a node |
+//! | `handle` | The interface of a running node, and its block streams |
+//! | `executor` | The protocol's jobs, on worker threads |
+//! | `archive` | Archive files that a node serves |
+//! | `import` | Reads and stores block streams |
+//! | `config` | Settings |
+//! | `transport` | TCP, TLS and framing |
+//! | `pending_copies` | Blocks that a mount has hidden |
+//! | `directory` | Opens a data directory |
+//! | `stream_request` | The requests and errors of block streams |
+//! | `error` | [`NodeError`] |
+//! | `fork` | Certified forks and halts |
+//! | `output_config` | The settings and errors of the output |
+//! | `signing` | Manifest keys |
+//! | `manifests` | The submissions of validators |
+//! | `encoding` | Passes over the bodies of an epoch |
+//! | `epoch_collector` | Collects records into epochs |
+//! | `first_hand` | The blocks that a node was given |
+//! | `read_spool` | Records that wait on disk for a reader |
+//! | `seeds` | Resolves seeds |
+//! | `clock` | Reads clocks |
+//! | `budget` | A shared bound on bytes |
+//! | `machine_memory` | The memory of the host |
+//! | `pipe` | The capacity of pipes |
 
 pub mod api;
 mod archive;
 mod archive_check;
-mod block_stream;
 mod budget;
 mod clock;
 mod config;
 mod directory;
 mod drain;
 mod driver;
+mod encoding;
 mod epoch_collector;
+mod error;
 mod executor;
 mod first_hand;
 mod fork;
@@ -21,26 +57,32 @@ mod import;
 mod machine_memory;
 pub mod manifests;
 mod node;
+mod output_config;
 mod pending_copies;
+mod pipe;
 mod read_spool;
 mod seeds;
 mod signer;
-mod single_read;
+mod signing;
+mod stream_request;
 mod transport;
 
-pub use block_stream::{BlockStream, StreamError};
 pub use cistern_protocol::DrainStatus;
 pub use config::{
     DEFAULT_MAX_HOLDERS_PER_SUBNET, DEFAULT_MEMORY_LIMIT_BYTES, MIN_MEMORY_LIMIT_BYTES, NodeConfig,
 };
 pub use drain::DrainError;
-pub use executor::{OutputConfig, OutputError, OutputTarget, SubmitError};
+pub use error::{NodeError, NodeStopped};
+pub use executor::SubmitError;
 pub use fork::ForkError;
-pub use handle::{NodeHandle, NodeStatus, NodeStopped};
+pub use handle::block_stream::BlockStream;
+pub use handle::{NodeHandle, NodeStatus};
 pub use hooks::NodeHooks;
 pub use machine_memory::MachineMemory;
-pub use node::{Node, NodeError};
-pub use signer::ManifestSigner;
+pub use node::Node;
+pub use output_config::{OutputConfig, OutputError, OutputTarget};
+pub use signing::ManifestSigner;
+pub use stream_request::StreamError;
 
 /// The release of this library.
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");
@@ -49,20 +91,22 @@ pub const VERSION: &str = env!("CARGO_PKG_VERSION");
 #[doc(hidden)]
 pub mod internal {
     pub use crate::archive_check::{ArchiveCheckConfig, ArchiveVerdict, check_archive};
-    pub use crate::directory::record_detached_directory;
+    pub use crate::directory::{check_not_halted, record_detached_directory};
     pub use crate::epoch_collector::{EpochCollector, RawEpoch};
     pub use crate::executor::{
         Executor, ExecutorOptions, Report, create_channel_sink, load_stored_state, open_output,
     };
-    pub use crate::fork::{ClearedHalt, check_not_halted, clear_halt};
-    pub use crate::hooks::{ByteStream, ConnectionHook, MessageHook, RemoteEndpoint, WrappedConnection};
+    pub use crate::fork::{ClearedHalt, clear_halt};
     pub use crate::import::{
         ArchiveReader, BlockRun, ImportConfig, ImportError, ImportInput, ImportProgress, ImportSummary,
         PipeRelay, RecordFault, Spool, StopFlag, import_blocks, import_blocks_until,
         scan_stored_certificates, scan_stream_certificates,
     };
     pub use crate::pending_copies::{has_hidden_blocks, has_pending_copy, run_pending_copies};
-    pub use crate::transport::{MessageSender, SocketLimits, TlsEndpoint, Transport, TransportConfig};
+    pub use crate::transport::hooks::{
+        ByteStream, ConnectionHook, MessageHook, MessageSender, RemoteEndpoint, WrappedConnection,
+    };
+    pub use crate::transport::{SocketLimits, TlsEndpoint, Transport, TransportConfig};
 }
 
 #[cfg(doctest)]

@@ -1,68 +1,26 @@
 //! Starts a node and waits for its end.
 
-use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 
-use cistern_code::{BufferPool, CodingError};
+use cistern_code::BufferPool;
 use cistern_protocol::{Event, Outcome, Protocol, StreamId};
 use cistern_store::StoreError;
 use tokio::sync::mpsc;
-use tokio::task::{JoinError, JoinHandle, coop, spawn_blocking};
+use tokio::task::{JoinHandle, coop, spawn_blocking};
 
 use crate::archive::Archive;
 use crate::clock::read_clocks;
 use crate::config::NodeConfig;
 use crate::directory::open_directory;
 use crate::driver::{Components, Driver};
-use crate::executor::{
-    Executor, ExecutorOptions, OutputError, load_stored_state, open_output, read_free_bytes,
-};
-use crate::fork::ForkError;
+use crate::error::NodeError;
+use crate::executor::{Executor, ExecutorOptions, load_stored_state, open_output, read_free_bytes};
 use crate::handle::NodeHandle;
+use crate::handle::single_read::ReadLimits;
 use crate::hooks::NodeHooks;
 use crate::pending_copies::{add_pending_copy, copy_pending_blocks, has_pending_copy, run_pending_copies};
 use crate::signer::SignerThread;
-use crate::single_read::ReadLimits;
 use crate::transport::SocketLimits;
-
-/// Why a node did not start, or stopped without being asked to.
-#[derive(Debug, thiserror::Error)]
-#[non_exhaustive]
-pub enum NodeError {
-    /// A setting is out of range.
-    #[error("{0}")]
-    InvalidConfig(String),
-    /// The coding parameters of the genesis cannot meet the storage cap.
-    #[error(transparent)]
-    Coding(#[from] CodingError),
-    /// The data directory cannot be used.
-    #[error(transparent)]
-    Store(#[from] StoreError),
-    /// A file of the archive is unreadable or invalid.
-    #[error("cannot serve the archive: {0}")]
-    Archive(Box<dyn std::error::Error + Send + Sync>),
-    /// The output cannot be used.
-    #[error(transparent)]
-    Output(#[from] OutputError),
-    /// The listen address is in use or does not belong to this host.
-    #[error("cannot listen on {address}: {cause}")]
-    Listen {
-        /// The configured listen address.
-        address: SocketAddr,
-        /// The operating system's error.
-        cause: io::Error,
-    },
-    /// The validators certified a fork.
-    #[error(transparent)]
-    Fork(#[from] ForkError),
-    /// The node cannot continue, for example because its output was closed or is invalid.
-    #[error("{0}")]
-    Fatal(String),
-    /// One of the node's tasks panicked, or its runtime shut down.
-    #[error(transparent)]
-    Task(#[from] JoinError),
-}
 
 /// A running node. Dropping it stops the node without waiting.
 pub struct Node {

@@ -9,8 +9,8 @@ use cistern_ledger::Genesis;
 use cistern_store::{HiddenDirectory, Store, StoreError};
 use parking_lot::Mutex;
 
+use crate::error::NodeError;
 use crate::fork::{Fork, ForkError};
-use crate::node::NodeError;
 
 /// Each retry stops the node, so the delay doubles with each one.
 const FIRST_RETRY_DELAY: Duration = Duration::from_secs(2);

@@ -1,6 +1,6 @@
 //! The peer protocol of Cistern as a state machine with no I/O.
 //!
-//! A module imports only those below it in this table. `tests/layers.rs` reads the table and checks that.
+//! A module imports only those below it in this table. `tests/layers/` reads the table and checks that.
 //!
 //! | Module | Contents |
 //! | --- | --- |

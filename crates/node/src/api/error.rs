@@ -6,7 +6,7 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 
-use crate::handle::NodeStopped;
+use crate::error::NodeStopped;
 
 /// A status code and its cause.
 #[derive(Debug, Serialize)]

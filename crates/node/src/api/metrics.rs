@@ -74,7 +74,7 @@ fn create_registry(node: &NodeStatus) -> Registry {
         ("verified_bytes", "Bytes that passed verification", status.verified_bytes),
     ];
     let mut registry = Registry::with_prefix("cistern");
-    registry.register("build", "The release that the node runs", Info::new([("version", crate::VERSION)]));
+    registry.register("build", "The release that the node runs", Info::new([("version", env!("CARGO_PKG_VERSION"))]));
     for (name, help, value) in gauges {
         registry.register(name, help, OptionalGauge(value));
     }

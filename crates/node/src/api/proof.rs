@@ -20,7 +20,7 @@ use super::upload::run_file_operation;
 use super::{BUFFER_BYTES, Limits};
 use crate::executor::ProofPrefix;
 use crate::handle::NodeHandle;
-use crate::single_read::{LoadedRecord, STREAM_STALL_TIME};
+use crate::handle::single_read::{LoadedRecord, STREAM_STALL_TIME};
 
 pub(super) const MAX_FILE_COUNT: u32 = 64;
 

@@ -18,9 +18,9 @@ use tokio::time::sleep;
 
 use super::connections::{Connection, ConnectionGuard};
 use super::error::{ApiError, check_range_order};
-use crate::block_stream::StreamError;
 use crate::handle::NodeHandle;
-use crate::single_read::{LoadedRecord, STREAM_STALL_TIME};
+use crate::handle::single_read::{LoadedRecord, STREAM_STALL_TIME};
+use crate::stream_request::StreamError;
 
 /// The time that aborted streams get to close.
 const STREAM_CLOSE_TIME: Duration = Duration::from_millis(100);

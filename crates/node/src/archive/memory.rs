@@ -3,7 +3,7 @@
 use cistern_code::{BufferPool, MAX_STREAMED_DROPLETS, SLICE_DROPLET_COUNT, get_max_symbol_bytes};
 
 use crate::config::NodeConfig;
-use crate::node::NodeError;
+use crate::error::NodeError;
 
 /// A pass of this many slices needs no memory for the epoch itself.
 const STREAMED_SLICE_COUNT: u64 = MAX_STREAMED_DROPLETS as u64 / SLICE_DROPLET_COUNT as u64;

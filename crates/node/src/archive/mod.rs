@@ -20,9 +20,8 @@ pub(crate) use self::files::ArchiveFault;
 use self::files::ArchiveFiles;
 use self::memory::ArchiveMemory;
 use crate::config::NodeConfig;
+use crate::error::NodeError;
 use crate::import::ImportError;
-use crate::node::NodeError;
-use crate::signer::EpochSource;
 
 /// An indexed archive.
 pub struct Archive {
@@ -118,6 +117,18 @@ impl Archive {
             tracing::info!("the archive supplies epoch {epoch} again");
         }
     }
+}
+
+/// The epochs of an archive.
+pub(crate) trait EpochSource: Send + Sync {
+    /// Returns the epochs that the store has sealed and that are wholly in the archive. They may grow.
+    fn get_epochs(&self) -> RangeSet<u64>;
+
+    /// Returns whether `get_epochs` is final.
+    fn is_indexed(&self) -> bool;
+
+    /// Returns the unverified body at `height`.
+    fn read_body(&self, height: u64) -> io::Result<Buffer>;
 }
 
 impl EpochSource for Archive {

@@ -13,7 +13,6 @@ use parking_lot::{Mutex, MutexGuard};
 
 use super::archive::ArchiveServer;
 use super::delivery::Stream;
-use super::layout::read_layout;
 use super::pieces::PieceCache;
 use super::schedule::ScheduleState;
 use super::serve::CachedShardResponse;
@@ -22,6 +21,7 @@ use super::worker::Worker;
 use super::{ExecutorOptions, Report};
 use crate::archive::ArchiveFault;
 use crate::directory::is_slice_id_assigned;
+use crate::encoding::read_layout;
 
 pub(super) const ADDRESS_BOOK_BLOB: &str = "address-book";
 

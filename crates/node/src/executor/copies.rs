@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use super::context::Context;
 use super::copy_verifier::CopyVerifier;
 use super::manifests::ManifestFault;
-use super::slices::write_slice;
+use crate::encoding::write_slice;
 
 struct OpenCopy {
     verifier: Arc<CopyVerifier>,

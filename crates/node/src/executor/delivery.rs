@@ -14,8 +14,9 @@ use parking_lot::Mutex;
 
 use super::context::{Context, HostError};
 use super::decoding::DecodedSymbols;
-use super::output::{OutputError, OutputPiece, OutputRecord, ScanState, Sink, SinkError};
+use super::output::{OutputPiece, OutputRecord, ScanState, Sink, SinkError};
 use super::worker::{Worker, WorkerThreads};
+use crate::output_config::OutputError;
 
 /// Records are written once their bodies reach this size, which bounds the raw bodies held in memory.
 const BATCH_BYTES: u64 = 2 << 20;

@@ -299,9 +299,8 @@ fn finish_slice(
     let result = match droplets {
         // A prune has overtaken the check of a held slice.
         Err(HostError::MissingBody { .. }) if context.store.get_slice_epochs().contains(&epoch) => Ok(()),
-        droplets => {
-            droplets.and_then(|droplets| Ok(slices::store_slice(&context.store, epoch, slice, &droplets)?))
-        }
+        droplets => droplets
+            .and_then(|droplets| Ok(crate::encoding::store_slice(&context.store, epoch, slice, &droplets)?)),
     };
     context.report_outcome(Outcome::SliceStored { epoch, result: context.finish_job(result) });
 }

@@ -4,7 +4,7 @@ use cistern_ledger::Header;
 use tokio::sync::oneshot;
 
 use super::Executor;
-use crate::block_stream::{StreamError, StreamRequest};
+use crate::stream_request::{StreamError, StreamRequest};
 
 impl Executor {
     pub(crate) fn read_header(&self, height: u64, reply: oneshot::Sender<Result<Header, StreamError>>) {

@@ -28,7 +28,6 @@ mod delivery;
 mod dispatch;
 mod drain;
 mod header_read;
-pub(crate) mod layout;
 mod maintenance;
 mod manifest_keys;
 mod manifests;
@@ -39,7 +38,7 @@ mod reads;
 mod schedule;
 mod scratch;
 mod serve;
-pub(crate) mod slices;
+mod slices;
 mod staging;
 mod submit;
 mod worker;
@@ -61,15 +60,13 @@ pub(crate) use self::context::read_free_bytes;
 use self::copies::CopyTable;
 use self::decoding::DecodeWorkers;
 use self::delivery::Stream;
-pub(crate) use self::output::enlarge_pipe;
-pub use self::output::{
-    BlockReceiver, OutputConfig, OutputError, OutputTarget, Sink, create_channel_sink, open_output,
-};
+pub use self::output::{BlockReceiver, Sink, create_channel_sink, open_output};
 pub(crate) use self::proof::ProofPrefix;
 use self::reads::SymbolCache;
 pub use self::submit::SubmitError;
 use self::worker::{Worker, WorkerThreads};
-use crate::block_stream::{BodyInfo, StreamError, StreamRequest};
+use crate::output_config::OutputError;
+use crate::stream_request::{BodyInfo, StreamError, StreamRequest};
 
 /// These workers mostly wait for the disk, so their number does not depend on the cores.
 const MAX_DISK_THREAD_COUNT: usize = 4;

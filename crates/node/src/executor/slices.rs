@@ -1,34 +1,12 @@
 //! Encodes and stores the node's slice, and checks other nodes' slices against a raw epoch.
 
-use std::sync::Arc;
-
-use cistern_code::{
-    BufferPool, DropletId, DropletSampler, EpochLayout, LayoutError, SliceEncoder, SliceId, SymbolBuilder,
-    VerifiedDroplet, hash_droplets,
-};
+use cistern_code::{DropletId, SliceId, VerifiedDroplet};
 use cistern_protocol::{ConnectionId, Sample, SavedProof};
 use cistern_store::{Store, StoreError};
 
 use super::context::{Context, HostError};
 use super::decoding::DecodedSymbols;
-
-/// Verifies the bodies of an epoch and encodes droplets from them, with one hashing pass and one body in
-/// memory at a time.
-pub(crate) fn encode_bodies<Body: AsRef<[u8]>, E: From<LayoutError>>(
-    layout: Arc<EpochLayout>,
-    droplets: impl IntoIterator<Item = DropletId>,
-    pool: &BufferPool,
-    mut read_body: impl FnMut(u64) -> Result<Body, E>,
-) -> Result<Vec<VerifiedDroplet>, E> {
-    let heights = layout.get_heights();
-    let mut encoder = SliceEncoder::new(layout.get_graph(), droplets, pool);
-    let mut builder = SymbolBuilder::new(layout, pool);
-    for height in heights {
-        builder.add_body(height, read_body(height)?.as_ref(), |symbol| encoder.add_symbol(&symbol))?;
-    }
-    builder.finish(|symbol| encoder.add_symbol(&symbol))?;
-    Ok(encoder.finish().expect("a finished SymbolBuilder has produced every symbol"))
-}
+use crate::encoding::{compare_samples, encode_bodies};
 
 pub(super) fn encode_raw_epoch(
     context: &Context,
@@ -39,47 +17,6 @@ pub(super) fn encode_raw_epoch(
     encode_bodies(layout, DropletId::list_slice(slice), &context.pool, |height| {
         context.read_exclusive_body(height)
     })
-}
-
-/// Durably stores a slice that was encoded from a wholly verified epoch.
-pub(crate) fn store_slice(
-    store: &Store,
-    epoch: u64,
-    slice: SliceId,
-    droplets: &[VerifiedDroplet],
-) -> Result<(), StoreError> {
-    let mut is_confirmed = store.confirm_slice(epoch, droplets)?;
-    let is_key_copy = store.get_key_copy_epochs().contains(&epoch);
-    if is_key_copy && let Ok(Some(copied_hashes)) = store.read_attachment(epoch) {
-        is_confirmed |= copied_hashes == hash_droplets(droplets);
-    }
-    // An epoch with a slice is not read again, so the mark must not be the write that a crash loses.
-    if !is_confirmed || !store.get_verified_epochs().contains(&epoch) {
-        store.mark_epochs_verified(epoch..epoch + 1)?;
-    }
-    if !is_confirmed {
-        write_slice(store, epoch, slice, droplets)?;
-    }
-    store.unmark_key_copy(epoch);
-    // A manifest that arrives from now on is compared with the stored slice.
-    if store.get_key_manifest_epochs().contains(&epoch) {
-        store.check_key_manifest(epoch, slice, &hash_droplets(droplets))?;
-    }
-    Ok(())
-}
-
-/// Durably stores a slice with its droplet hashes, which a peer that copies it asks for.
-pub(super) fn write_slice(
-    store: &Store,
-    epoch: u64,
-    slice: SliceId,
-    droplets: &[VerifiedDroplet],
-) -> Result<(), StoreError> {
-    // `set_slice_id` waits for the slice writes of other threads, even if it changes nothing.
-    if store.get_slice_id() != slice {
-        store.set_slice_id(slice)?;
-    }
-    store.write_slice_with_attachment(epoch, droplets, &hash_droplets(droplets))
 }
 
 /// Deletes an epoch's raw bodies. If it has all of them, the node has verified it, even if it copied its slice.
@@ -110,21 +47,4 @@ pub(super) fn check_samples(
     let layout = context.load_layout(epoch)?;
     let bodies = layout.get_heights().map(|height| context.read_exclusive_body(height));
     compare_samples(layout, samples, bodies)
-}
-
-/// Returns each sample's sender, and whether the sample matches `bodies`, which are all of the epoch's.
-pub(crate) fn compare_samples<Body: AsRef<[u8]>, E: From<LayoutError>>(
-    layout: Arc<EpochLayout>,
-    samples: &[Sample],
-    bodies: impl Iterator<Item = Result<Body, E>>,
-) -> Result<Vec<(ConnectionId, bool)>, E> {
-    let heights = layout.get_heights();
-    let requests =
-        samples.iter().map(|sample| (sample.droplet, sample.range.start as usize..sample.range.end as usize));
-    let mut sampler = DropletSampler::new(layout, requests)?;
-    for (height, body) in heights.zip(bodies) {
-        sampler.add_body(height, body?.as_ref())?;
-    }
-    let verdicts = samples.iter().zip(sampler.finish()?);
-    Ok(verdicts.map(|(sample, expected)| (sample.source, *sample.payload == *expected)).collect())
 }

@@ -21,7 +21,6 @@ use rustix::fs::{Mode, OFlags};
 
 use super::Fork;
 use crate::clock::read_clocks;
-use crate::node::NodeError;
 
 const RESERVE_FILE_NAME: &str = "fork-evidence.reserve";
 const RETIRED_FILE_NAME: &str = "fork-evidence.retired";
@@ -89,11 +88,7 @@ impl Fork {
 }
 
 /// Fails if the directory of `store` is halted, or contradicts a pin.
-pub fn check_not_halted(store: &Store) -> Result<(), NodeError> {
-    check_directory(store)
-}
-
-fn check_directory<E: From<ForkError> + From<StoreError>>(store: &Store) -> Result<(), E> {
+pub(crate) fn check_directory<E: From<ForkError> + From<StoreError>>(store: &Store) -> Result<(), E> {
     let path = store.get_directory_path().join(FORK_EVIDENCE_FILE_NAME);
     if has_evidence(&path)? || store.get_halt().is_some() {
         return Err(ForkError::Uncleared { path }.into());
@@ -106,7 +101,7 @@ fn has_evidence(path: &Path) -> Result<bool, StoreError> {
     path.try_exists().map_err(|error| StoreError::Io { operation: "look up", path: path.to_owned(), error })
 }
 
-/// Like [`check_not_halted`], and reserves the disk space that a later halt needs.
+/// Like [`check_directory`], and reserves the disk space that a later halt needs.
 pub(crate) fn prepare_directory<E: From<ForkError> + From<StoreError>>(store: &Store) -> Result<(), E> {
     check_directory::<E>(store)?;
     let path = store.get_directory_path().join(RESERVE_FILE_NAME);

@@ -22,7 +22,7 @@ use super::record_range::RecordRange;
 use super::restoration::{check_no_fork, describe_fork, describe_unlinked_record, restore_headers};
 use super::spooled_group::SpooledGroup;
 use super::{ImportError, ImportInput, RecordFault, Spool, StopFlag, catch_damage};
-use crate::executor::slices::encode_bodies;
+use crate::encoding::encode_bodies;
 use crate::fork::{Certifiers, Fork};
 
 /// Each thread that verifies certificates of stored headers reads their whole segment.

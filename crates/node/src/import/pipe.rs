@@ -6,7 +6,7 @@ use std::os::fd::OwnedFd;
 use rustix::pipe::{SpliceFlags, splice};
 
 use super::StopFlag;
-use crate::executor::enlarge_pipe;
+use crate::pipe::enlarge_pipe;
 
 /// More than a pipe holds, so that each splice takes all that it can.
 const MAX_SPLICE_BYTES: usize = 16 << 20;

@@ -10,8 +10,7 @@ use cistern_store::{Damage, LostData, Store, StoreError};
 use parking_lot::Mutex;
 
 use super::{BlockRun, ImportError, ImportProgress, catch_damage};
-use crate::executor::layout::read_layout;
-use crate::executor::slices::store_slice;
+use crate::encoding::{read_layout, store_slice};
 
 pub(super) struct RunWriter<'a, OnProgress> {
     genesis: &'a Genesis,

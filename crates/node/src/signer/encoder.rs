@@ -1,32 +1,15 @@
 //! Computes the manifest of an epoch from its bodies, within a part of the node's memory limit.
 
-use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use cistern_code::{BufferPool, EpochSummary, Manifest, SymbolBuilder, compute_slice_hashes};
 use cistern_ledger::Genesis;
-use cistern_protocol::memory::get_largest_symbol_bytes;
 use cistern_store::Store;
 use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
 
 use super::SignerError;
-use crate::executor::layout::read_layout;
-
-/// The stripes of dense droplets that one thread holds, and its tables.
-const THREAD_BYTES: u64 = 80 << 20;
-/// Threads after the first take at most one part in this many of the memory limit.
-const THREAD_MEMORY_DIVISOR: u64 = 4;
-
-fn count_threads(memory_limit_bytes: u64) -> u64 {
-    let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-    (memory_limit_bytes / THREAD_MEMORY_DIVISOR / THREAD_BYTES).clamp(1, core_count as u64)
-}
-
-/// Returns the part of `memory_limit_bytes` that signing takes: the symbols of an epoch, and the threads.
-pub(crate) fn compute_signing_bytes(genesis: &Genesis, memory_limit_bytes: u64) -> u64 {
-    let symbol_bytes = u64::from(genesis.coding.symbol_count) * get_largest_symbol_bytes(genesis);
-    symbol_bytes + count_threads(memory_limit_bytes.saturating_sub(symbol_bytes)) * THREAD_BYTES
-}
+use crate::encoding::read_layout;
+use crate::signing::{THREAD_BYTES, compute_signing_bytes};
 
 pub(super) struct ManifestEncoder {
     genesis: Genesis,

@@ -5,7 +5,6 @@
 //! rebuilt from the network, newest first.
 
 mod encoder;
-mod keys;
 mod publisher;
 
 use std::collections::BTreeMap;
@@ -16,35 +15,24 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use cistern_code::statement::{Digest, PublicKey, StatementError, Topic};
-use cistern_code::{Buffer, BufferPool, EpochSummary, LayoutError, Manifest, check_manifest_size};
+use cistern_code::{BufferPool, EpochSummary, LayoutError, Manifest};
 use cistern_ledger::{FormatError, RecordParser};
 use cistern_store::{Store, StoreError};
 use futures_util::StreamExt;
 use rangemap::RangeSet;
 
 use self::encoder::ManifestEncoder;
-pub(crate) use self::encoder::compute_signing_bytes;
-use self::keys::KeyError;
-pub use self::keys::ManifestSigner;
 use self::publisher::Publisher;
-use crate::{NodeConfig, NodeError, NodeHandle, NodeStopped, StreamError};
+use crate::archive::EpochSource;
+use crate::error::{NodeError, NodeStopped};
+use crate::handle::NodeHandle;
+use crate::signing::{KeyError, ManifestSigner};
+use crate::stream_request::StreamError;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The delay after a failure doubles from the first value to the second.
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_mins(10);
-
-/// The epochs of an archive.
-pub(crate) trait EpochSource: Send + Sync {
-    /// Returns the epochs that the store has sealed and that are wholly in the archive. They may grow.
-    fn get_epochs(&self) -> RangeSet<u64>;
-
-    /// Returns whether `get_epochs` is final.
-    fn is_indexed(&self) -> bool;
-
-    /// Returns the unverified body at `height`.
-    fn read_body(&self, height: u64) -> io::Result<Buffer>;
-}
 
 #[derive(Debug, thiserror::Error)]
 enum SignerError {
@@ -64,22 +52,6 @@ enum SignerError {
     Archive(io::Error),
     #[error("the raw body at height {0} was pruned")]
     Pruned(u64),
-}
-
-/// Checks that the node of `config` can sign. A command is first run later, since its key may be offline for a time.
-pub(crate) fn validate_signers(config: &NodeConfig) -> Result<(), String> {
-    for signer in &config.manifest_signers {
-        if config.genesis.get_declarations().manifests.is_none() {
-            return Err("signing needs a [manifests] table in the genesis file".to_owned());
-        }
-        check_manifest_size(&config.genesis).map_err(|error| error.to_string())?;
-        if matches!(signer, ManifestSigner::Key(_)) {
-            signer
-                .find_public_key(&config.genesis, &AtomicBool::default())
-                .map_err(|error| error.to_string())?;
-        }
-    }
-    Ok(())
 }
 
 /// The thread of a signer. Dropping it ends the thread without waiting.

@@ -10,13 +10,13 @@ use cistern_protocol::{ConnectionId, Control, Event, Message, RequestId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, timeout};
 
+use super::hooks::{ByteStream, WrappedConnection};
 use super::interceptor::Interceptor;
 use super::reader::{Reader, get_socket};
 use super::receive_buffer::ReceiveBuffer;
 use super::tls::Session;
 use super::writer::{Completion, Writer};
 use super::{ConnectionError, SharedIo};
-use crate::hooks::{ByteStream, WrappedConnection};
 
 /// The least time between two `Event::DataProgress`, or two `Event::SendProgress`, of a connection.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(50);

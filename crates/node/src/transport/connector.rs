@@ -14,11 +14,11 @@ use tokio::time::{Instant, timeout};
 
 use super::counters::TrafficCounters;
 use super::descriptors::SocketLimits;
+use super::hooks::{ConnectionHook, RemoteEndpoint, WrappedConnection};
 use super::rate_limit::Pause;
 use super::receive_buffer::lock_buffer;
 use super::tls::{Session, TlsEndpoint};
 use super::{TransportConfig, socket};
-use crate::hooks::{ConnectionHook, RemoteEndpoint, WrappedConnection};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);

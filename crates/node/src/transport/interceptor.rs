@@ -11,33 +11,11 @@ use rustc_hash::FxHashSet;
 use tokio::sync::{mpsc, oneshot};
 
 use super::ConnectionError;
+use super::hooks::{MessageHook, MessageSender};
 use super::writer::{Completion, Writer};
-use crate::hooks::MessageHook;
 
 /// The payload limit of a request that a hook made up.
 const MAX_HOOK_PAYLOAD_BYTES: u64 = 64 << 20;
-
-/// Lets a [`MessageHook`] send messages on its connection.
-#[derive(Clone)]
-pub struct MessageSender(mpsc::UnboundedSender<(Message, oneshot::Sender<()>)>);
-
-impl MessageSender {
-    /// Queues `message` at once. The future only waits until the message is written to the stream or the
-    /// connection ends, so it may be dropped.
-    ///
-    /// The response to a `Control::Request` that the hook made up goes to the hook only.
-    pub fn send(&self, message: Message) -> impl Future<Output = ()> + Send + use<> {
-        let (completion, completed) = oneshot::channel();
-        // A closed channel drops `completion`, which completes the future.
-        let _ = self.0.send((message, completion));
-        completed.map(drop)
-    }
-
-    /// Returns whether the connection has ended.
-    pub fn is_closed(&self) -> bool {
-        self.0.is_closed()
-    }
-}
 
 pub(super) struct Interceptor {
     hook: Box<dyn MessageHook>,

@@ -9,6 +9,7 @@ mod connection;
 mod connector;
 mod counters;
 mod descriptors;
+pub(crate) mod hooks;
 mod interceptor;
 mod rate_limit;
 mod reader;
@@ -39,14 +40,13 @@ use self::connection::Connection;
 use self::connector::{Attempt, Connector};
 pub use self::counters::TrafficCounters;
 pub use self::descriptors::SocketLimits;
-pub use self::interceptor::MessageSender;
+use self::hooks::ConnectionHook;
 use self::rate_limit::RateLimit;
 use self::ready_queue::ReadyQueue;
 use self::receive_buffer::ReceiveBudget;
 use self::record::RecordError;
 pub use self::tls::TlsEndpoint;
 use self::writer::MAX_QUEUED_CONTROL_BYTES;
-use crate::hooks::ConnectionHook;
 
 /// A batch ends after the turn that reaches either bound. Its payloads are then still in the CPU cache when
 /// the workers get them, and the protocol's action queue stays short.

@@ -11,12 +11,12 @@ use cistern_protocol::wire::FrameDecoder;
 use tokio::io::ReadBuf;
 use tokio::net::TcpStream;
 
+use super::hooks::ByteStream;
 use super::rate_limit::{Pause, RateLimit};
 use super::record::{MAX_RECORD_BYTES, Record, RecordKey};
 use super::wake_threshold::WakeThreshold;
 use super::writer::MAX_PART_BYTES;
 use super::{ConnectionError, SharedIo};
-use crate::hooks::ByteStream;
 
 /// The rate of bytes other than payload that one connection is read at. It bounds the CPU time that a flood
 /// of control frames takes; about 12,000 requests a second pass.

@@ -21,8 +21,8 @@ use rustls::{
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::counters::TrafficCounters;
+use super::hooks::{ByteStream, RemoteEndpoint};
 use super::record::{self, RECORD_HEADER_BYTES, RecordKey};
-use crate::hooks::{ByteStream, RemoteEndpoint};
 
 /// Keeps a signature made with a node's key from being accepted by another TLS application.
 const ALPN_PROTOCOL: &[u8] = b"cistern";

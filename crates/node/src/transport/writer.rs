@@ -9,12 +9,12 @@ use cistern_code::Buffer;
 use cistern_protocol::{Message, RequestId, wire};
 use tokio::sync::oneshot;
 
+use super::hooks::ByteStream;
 use super::rate_limit::Pause;
 use super::record::{
     self, ALERT_TYPE, APPLICATION_DATA_TYPE, CLOSE_NOTIFY_ALERT, MAX_CONTENT_BYTES, RecordKey,
 };
 use super::{ConnectionError, SharedIo};
-use crate::hooks::ByteStream;
 
 /// A peer that lets more control bytes than this queue up is not reading, and is disconnected. Queued
 /// payloads are bounded by the protocol, which waits for `DataSent`.

@@ -10,6 +10,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use super::splice::SplicePipe;
 use super::writev::RecordWriter;
 use super::{OutputFault, OutputRecord};
+use crate::pipe::enlarge_pipe;
 
 pub(super) struct DescriptorSink {
     file: Arc<File>,
@@ -53,13 +54,6 @@ impl DescriptorSink {
         };
         self.writer.write_records(write_slices, records, on_written)
     }
-}
-
-/// Gives a pipe the largest buffer that Linux grants by default, which halves the context switches
-/// (`journal/executor-threads.md`). Any other descriptor refuses, and works as it is.
-pub(crate) fn enlarge_pipe(file: impl std::os::fd::AsFd) {
-    #[cfg(target_os = "linux")]
-    let _ = rustix::pipe::fcntl_setpipe_size(file, 1 << 20);
 }
 
 /// Waits for a descriptor even if it is non-blocking, which an inherited standard output may be.

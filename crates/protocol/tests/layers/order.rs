@@ -1,11 +1,13 @@
-//! Checks that each top-level module imports only the modules that `lib.rs` lists below it.
+//! Checks that each top-level module imports only the modules that `lib.rs` lists below it. `cistern-node` runs it too.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
 /// The first column of the table in the crate's module comment, highest layer first.
 fn list_layers() -> Vec<&'static str> {
-    let rows = include_str!("../src/lib.rs").lines().filter_map(|line| line.strip_prefix("//! | `"));
+    let rows = include_str!(concat!(env!("CARGO_MANIFEST_DIR"), "/src/lib.rs"))
+        .lines()
+        .filter_map(|line| line.strip_prefix("//! | `"));
     rows.map(parse_identifier).collect()
 }
 
@@ -22,7 +24,7 @@ fn list_files(path: PathBuf) -> Vec<PathBuf> {
 
 /// Returns the lines of `source` that name a higher layer, or that hide the layer behind the crate's root:
 /// `crate::Name`, `crate::{..}` or a chain of `super`. `path` is relative to `src`.
-fn find_violations<'a>(path: &Path, source: &'a str) -> Vec<&'a str> {
+pub fn find_violations<'a>(path: &Path, source: &'a str) -> Vec<&'a str> {
     let (layers, module) = (list_layers(), parse_identifier(path.to_str().unwrap()));
     let index = layers.iter().position(|&layer| layer == module);
     let allowed_layers = &layers[index.unwrap_or_else(|| panic!("lib.rs does not list module `{module}`"))..];
@@ -50,22 +52,5 @@ fn modules_import_only_lower_layers() {
             let violations = find_violations(path, &source);
             assert!(violations.is_empty(), "{path:?} violates the layer order in lib.rs: {violations:#?}");
         }
-    }
-}
-
-#[test]
-fn upward_and_hidden_imports_are_violations() {
-    for (path, line, is_violation) in [
-        ("fetch/peer.rs", "use crate::wire::ids::Now;", false),
-        ("fetch/peer.rs", "use super::speed::Speed;", false),
-        ("fetch/peer.rs", "/// See [`crate::Protocol`].", false),
-        ("fetch/peer.rs", "use crate::state::node::NodeState;", true),
-        ("fetch/peer.rs", "use crate::{state, wire};", true),
-        ("fetch/peer.rs", "fn poll(config: &crate::Config) {}", true),
-        ("fetch/peer.rs", "use super::super::state;", true),
-        ("fetch/mod.rs", "use super::state;", true),
-        ("saved_rule.rs", "use super::wire;", true),
-    ] {
-        assert_eq!(!find_violations(Path::new(path), line).is_empty(), is_violation, "{path}: {line}");
     }
 }

@@ -9,11 +9,11 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use crate::block_stream::{BlockStream, BodyInfo, StreamError, StreamRequest};
 use crate::budget::Budget;
-use crate::driver::MAX_READ_COUNT;
 use crate::handle::NodeHandle;
+use crate::handle::block_stream::BlockStream;
 use crate::read_spool::{ReadSpool, SpooledPieces};
+use crate::stream_request::{BodyInfo, MAX_READ_COUNT, StreamError, StreamRequest};
 
 /// Reads of one block reserve at most one part in this many of the memory limit. Fetched blocks are mostly in the
 /// cache of historic reads, which has a budget already.

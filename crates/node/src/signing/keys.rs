@@ -43,7 +43,7 @@ pub(crate) enum KeyError {
 
 impl ManifestSigner {
     /// A command is killed once `is_stopping` is set.
-    pub(super) fn sign_message(
+    pub(crate) fn sign_message(
         &self,
         message: &[u8],
         is_stopping: &AtomicBool,
@@ -55,7 +55,7 @@ impl ManifestSigner {
     }
 
     /// Returns the key of `genesis` with which this signs.
-    pub(super) fn find_public_key(
+    pub(crate) fn find_public_key(
         &self,
         genesis: &Genesis,
         is_stopping: &AtomicBool,
