@@ -6,12 +6,13 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use rand_distr::{Distribution, Exp, Zipf};
+use serde::{Deserialize, Serialize};
 
 use crate::random::derive_rng;
 use crate::spec::ReadsSpec;
 
 /// One request for a block.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct PlannedRead {
     /// On the run's clock.
     pub start_time: Duration,

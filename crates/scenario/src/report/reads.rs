@@ -10,7 +10,7 @@ use crate::chain::TrueChain;
 use crate::read_workload::PlannedRead;
 
 /// One request of `GET /v1/blocks/{height}`.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadSample {
     /// The request. Latency runs from its planned start, so that a delay of the runner counts too.
     pub read: PlannedRead,

@@ -105,16 +105,7 @@ fn remove_node_directories(directory: &Path) {
 fn run_in_directory(scenario: &Scenario, options: &RunOptions, directory: &Path) -> Result<Report> {
     let start_time = Instant::now();
     let chain = TrueChain::generate(scenario.seed, &scenario.ledger)?;
-    anyhow::ensure!(
-        scenario.ledger.false_manifest_epochs.is_empty(),
-        "only the simulator supports false_manifest_epochs"
-    );
-    for key_index in 0..scenario.ledger.manifest_key_count {
-        let secret = hex::encode(chain.get_manifest_key(key_index).to_bytes());
-        fs::write(directory.join(format!("manifest-{key_index}.key")), secret)?;
-    }
-    let genesis_path = directory.join("genesis.toml");
-    fs::write(&genesis_path, chain.get_genesis_text())?;
+    let genesis_path = setup::write_genesis_and_keys(&chain, directory)?;
     let shared_directory = SharedDirectory(directory.to_owned());
     shared_directory.write(&RunProgress::default())?;
     shared_directory.write(&LinkFaults::default())?;

@@ -5,8 +5,9 @@ use std::time::{Duration, Instant};
 
 use cistern_scenario::chain::TrueChain;
 use cistern_scenario::checks::{Finding, ViolationKind};
+use cistern_scenario::plan::NodePlan;
 use cistern_scenario::read_workload::{PlannedRead, plan_reads};
-use cistern_scenario::report::{ReadSample, ReadsReport};
+use cistern_scenario::report::ReadSample;
 use cistern_scenario::spec::ReadsSpec;
 
 use super::api::ApiClient;
@@ -16,27 +17,41 @@ use super::stop::StopFlag;
 
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
-/// Reads blocks from the nodes that are up until `stop` is set, and waits for the last answers.
-pub fn issue_reads(network: &Network, spec: &ReadsSpec, seed: u64, stop: &StopFlag) -> ReadsReport {
-    let nodes: Vec<&Node> = network.list_group(&spec.group).collect();
+/// Reads blocks from this machine's nodes that are up until `stop` is set, and waits for the last answers.
+///
+/// Every machine plans the reads of the whole group. Those before `first_time` on the run's clock are skipped.
+pub fn issue_reads(
+    network: &Network,
+    spec: &ReadsSpec,
+    seed: u64,
+    first_time: Duration,
+    stop: &StopFlag,
+) -> Vec<ReadSample> {
+    let mut plans =
+        Vec::from_iter(network.list_plans().filter(|plan| plan.group.is_selected_by(&spec.group)));
+    if network.uses_host_addresses {
+        plans.sort_by_key(|plan| &plan.name);
+    }
+    let find_node =
+        |plan: &&NodePlan| network.list_group(&spec.group).find(|node| node.plan.name == plan.name);
+    let nodes = Vec::from_iter(plans.iter().map(find_node));
     let client = &ApiClient::with_timeout(Duration::from_secs_f64(spec.deadline_s));
-    let origin = Instant::now();
-    let samples = thread::scope(|scope| {
+    let origin = Instant::now() - first_time;
+    let reads = plan_reads(spec, seed, nodes.len(), network.chain.get_initial_block_count());
+    thread::scope(|scope| {
         let mut readers = Vec::new();
-        for read in plan_reads(spec, seed, nodes.len(), network.chain.get_initial_block_count()) {
+        for read in reads.skip_while(|read| read.start_time < first_time) {
             while origin.elapsed() < read.start_time && !stop.is_set() {
                 thread::sleep(STOP_POLL_INTERVAL);
             }
-            let node = nodes[read.node_index];
             if stop.is_set() {
                 break;
-            } else if node.is_up() {
+            } else if let Some(node) = nodes[read.node_index].filter(|node| node.is_up()) {
                 readers.push(scope.spawn(move || read_block(network, client, node, read, origin)));
             }
         }
         readers.into_iter().map(|reader| reader.join().expect("a reader does not panic")).collect()
-    });
-    ReadsReport::measure(&network.chain, samples)
+    })
 }
 
 fn read_block(

@@ -82,13 +82,18 @@ impl<'a> Session<'a> {
             self.spawn_threads(scope, &stop);
             let start_time = Instant::now();
             self.connect_stored_nodes()?;
-            let reader = (self.scenario.reads.as_ref())
-                .map(|spec| scope.spawn(|| issue_reads(self.network, spec, self.scenario.seed, &reads_stop)));
+            let reader = (self.scenario.reads.as_ref()).map(|spec| {
+                scope.spawn(|| {
+                    issue_reads(self.network, spec, self.scenario.seed, Duration::ZERO, &reads_stop)
+                })
+            });
             let summary = {
                 let _guard = StopGuard(&reads_stop);
                 self.run_timeline(start_time.elapsed().as_secs_f64())?
             };
-            let reads = reader.map(|reader| reader.join().expect("the reader does not panic"));
+            let reads = reader.map(|reader| {
+                ReadsReport::measure(&self.network.chain, reader.join().expect("the reader does not panic"))
+            });
             anyhow::Ok(SessionSummary { reads, ..summary })
         })?;
         // The last sample has the bans of the last period.
@@ -104,7 +109,7 @@ impl<'a> Session<'a> {
         let (network, seed) = (self.network, self.scenario.seed);
         scope.spawn(move || produce_blocks(&network.chain, get_unix_ms(), stop));
         if self.scenario.ledger.manifests {
-            scope.spawn(move || sign_live_epochs(network, seed, stop));
+            scope.spawn(move || sign_live_epochs(network, &network.chain.get_validator_keys(), seed, stop));
         }
         for submitter_index in 0..SUBMITTER_COUNT {
             scope.spawn(move || submit_blocks(network, seed, submitter_index, stop));

@@ -1,8 +1,10 @@
 //! Writes headers, slices and the raw tail straight into the data directories, before any node starts.
 
 use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use cistern_code::statement::Topic;
 use cistern_code::{
     BufferPool, DropletId, EpochSummary, MAX_STREAMED_DROPLETS, Manifest, SLICE_DROPLET_COUNT, SliceId,
@@ -20,6 +22,19 @@ use crate::checker::DropletDigests;
 
 /// The number of tail blocks that are in memory at once.
 const TAIL_BATCH_BLOCK_COUNT: usize = 64;
+
+/// Writes the genesis file and the manifest keys into `directory`, and returns the path of the former.
+pub fn write_genesis_and_keys(chain: &TrueChain, directory: &Path) -> Result<PathBuf> {
+    let spec = chain.get_spec();
+    ensure!(spec.false_manifest_epochs.is_empty(), "only the simulator supports false_manifest_epochs");
+    for key_index in 0..spec.manifest_key_count {
+        let secret = hex::encode(chain.get_manifest_key(key_index).to_bytes());
+        fs::write(directory.join(format!("manifest-{key_index}.key")), secret)?;
+    }
+    let genesis_path = directory.join("genesis.toml");
+    fs::write(&genesis_path, chain.get_genesis_text())?;
+    Ok(genesis_path)
+}
 
 /// Fills the directory of every node that holds blocks, and returns the digests of the droplets written.
 ///

@@ -34,9 +34,9 @@ pub fn certify_epoch(
     Ok(VerifiedManifest::verify(genesis, *epoch, &genesis.ledger.get_initial_validators(), manifest)?)
 }
 
-/// Signs each epoch after history once it is sealed, until `stop` is set. Each validator hands its signature to
+/// Signs each epoch after history once it is sealed, until `stop` is set. Each of `keys` hands its signature to
 /// a random honest node, so a quorum forms only through gossip.
-pub fn sign_live_epochs(network: &Network, seed: u64, stop: &StopFlag) {
+pub fn sign_live_epochs(network: &Network, keys: &[ValidatorKey], seed: u64, stop: &StopFlag) {
     let (chain, client, pool) = (&network.chain, ApiClient::new(), BufferPool::new());
     let mut rng = derive_rng(seed, "validators", 0);
     let history_block_count = chain.get_history_block_count();
@@ -50,7 +50,7 @@ pub fn sign_live_epochs(network: &Network, seed: u64, stop: &StopFlag) {
                 .and_then(|encoder| encoder.compute_slice_hashes(genesis, &epoch))
                 .expect("the bodies of the true chain match its headers");
             let sign = |key| ManifestSubmission::sign(genesis, &epoch, slice_hashes.clone(), 0, &[key]);
-            unsent.extend(chain.get_validator_keys().into_iter().map(sign));
+            unsent.extend(keys.iter().cloned().map(sign));
             next_epoch += 1;
         }
         // A node refuses a manifest until it has sealed the epoch.

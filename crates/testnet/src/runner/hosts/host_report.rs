@@ -7,6 +7,7 @@ use std::ops::Range;
 use cistern_scenario::link_log::LinkLog;
 use cistern_scenario::outcome::{FinishedNode, ReadyObservation, Totals};
 use cistern_scenario::plan::NodePlan;
+use cistern_scenario::report::ReadSample;
 use serde::{Deserialize, Serialize};
 
 use super::checkpoint::Checkpoint;
@@ -26,6 +27,9 @@ pub struct HostReport {
     pub(super) nodes: BTreeMap<String, NodeRecord>,
     #[serde(default)]
     pub(super) link_log: LinkLog,
+    /// The reads of the last runner process.
+    #[serde(default)]
+    pub(super) reads: Vec<ReadSample>,
     pub(super) checkpoint: Checkpoint,
 }
 

@@ -11,7 +11,7 @@ use cistern_scenario::limit::FinishedRun;
 use cistern_scenario::link_log::LinkLog;
 use cistern_scenario::outcome::FinishedNode;
 use cistern_scenario::plan::NodePlan;
-use cistern_scenario::report::{Percentiles, Report};
+use cistern_scenario::report::{Percentiles, ReadsReport, Report};
 use cistern_scenario::spec::Scenario;
 use serde::{Deserialize, Serialize};
 
@@ -108,7 +108,9 @@ pub fn merge_reports(
         run_s: get_max(|report| report.run_s),
         host_cpu_fraction: host_cpu_fractions.p50,
         pending_event_count: 0,
-        reads: None,
+        reads: scenario.reads.as_ref().map(|_| {
+            ReadsReport::measure(&chain, reports.iter().flat_map(|report| report.reads.clone()).collect())
+        }),
     };
     let (setup_s, check_s) = (get_max(|report| report.setup_s), get_max(|report| report.check_s));
     let link_log = &LinkLog(reports.iter().flat_map(|report| report.link_log.0.clone()).collect());

@@ -11,6 +11,7 @@ mod placement;
 mod preparation;
 mod session;
 mod transfer;
+mod workload;
 
 use std::path::{self, Path, PathBuf};
 use std::sync::Arc;

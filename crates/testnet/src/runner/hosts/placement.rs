@@ -82,9 +82,6 @@ pub fn validate_for_hosts(scenario: &Scenario) -> Result<()> {
     let unsupported_keys = [
         ("[[event]]", !scenario.events.is_empty()),
         ("[churn]", scenario.churn.is_some()),
-        ("[reads]", scenario.reads.is_some()),
-        ("manifests", scenario.ledger.manifests),
-        ("manifest_key_count", scenario.ledger.manifest_key_count > 0),
         ("after_progress", behaviors.any(|behavior| behavior.after_progress.get_max() > 0.0)),
     ];
     unsupported_keys.iter().try_for_each(|(key, is_used)| {

@@ -105,8 +105,7 @@ impl PreparedHost {
             }
         };
 
-        let genesis_path = directory.join("genesis.toml");
-        fs::write(&genesis_path, chain.get_genesis_text())?;
+        let genesis_path = setup::write_genesis_and_keys(&chain, directory)?;
         let shared_directory = SharedDirectory(directory.to_owned());
         shared_directory.write(&placement.addresses)?;
         shared_directory.write(&RunProgress::default())?;

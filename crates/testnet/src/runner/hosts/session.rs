@@ -6,21 +6,20 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use cistern_scenario::chain::get_unix_ms;
-use cistern_scenario::plan::SUBMITTER_COUNT;
-use cistern_scenario::random::derive_rng;
+use cistern_scenario::report::ReadSample;
 use cistern_scenario::shared::{RunProgress, SharedDirectory};
 use cistern_scenario::spec::Scenario;
-use rand::RngExt;
 
 use super::HostOptions;
 use super::checkpoint::Checkpoint;
 use super::host_report::HostReport;
+use super::workload::{HostShare, issue_assigned_reads, sign_assigned_manifests, submit_assigned_blocks};
 use crate::checker::DropletDigests;
 use crate::link_log_file::LinkLogFile;
 use crate::runner::api::ApiClient;
 use crate::runner::network::Network;
 use crate::runner::outcome::finish_network;
-use crate::runner::producer::{append_due_blocks, produce_blocks, submit_block};
+use crate::runner::producer::{append_due_blocks, produce_blocks};
 use crate::runner::sampler::sample_status;
 use crate::runner::session::{Session, StopGuard, read_host_ticks};
 use crate::runner::timeline::Timeline;
@@ -28,8 +27,6 @@ use crate::runner::{RunOptions, StopFlag};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
 const PORT_RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
-/// A block is submitted this late, so that a machine whose clock is behind by less knows it before its nodes do.
-const SUBMIT_DELAY: Duration = Duration::from_millis(400);
 /// Bounds the observations that a power loss discards.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -89,26 +86,42 @@ impl<'a> HostSession<'a> {
             // Other machines go on, so the true chain must grow for as long as a node can receive a block.
             let _guard = StopGuard(&producer_stop);
             scope.spawn(|| produce_blocks(&network.chain, start_unix_ms, &producer_stop));
-            let summary = self.observe_nodes(start_unix_ms)?;
-            self.check_nodes(digests, summary)
+            let (summary, reads) = self.observe_nodes(start_unix_ms)?;
+            self.check_nodes(digests, summary, reads)
         })
     }
 
-    fn observe_nodes(&mut self, start_unix_ms: u64) -> Result<HostSummary> {
+    fn observe_nodes(&mut self, start_unix_ms: u64) -> Result<(HostSummary, Vec<ReadSample>)> {
         let Session { scenario, network, .. } = self.session;
-        let (stop, host) = (&StopFlag::default(), self.host);
-        let summary = thread::scope(|scope| {
+        let (stop, reads_stop) = (&StopFlag::default(), &StopFlag::default());
+        let observations = thread::scope(|scope| {
             let _guard = StopGuard(stop);
-            scope.spawn(move || submit_assigned_blocks(network, scenario.seed, host, stop));
+            if let Some(share) = HostShare::compute(network, self.host) {
+                scope.spawn(move || submit_assigned_blocks(network, scenario.seed, share, stop));
+                if scenario.ledger.manifests {
+                    scope.spawn(move || sign_assigned_manifests(network, scenario.seed, share, stop));
+                }
+            }
             self.session.spawn_samplers(scope, stop);
-            self.run_timeline(start_unix_ms)
+            let reader =
+                scope.spawn(move || issue_assigned_reads(network, scenario, start_unix_ms, reads_stop));
+            let summary = {
+                let _guard = StopGuard(reads_stop);
+                self.run_timeline(start_unix_ms)?
+            };
+            anyhow::Ok((summary, reader.join().expect("the reader does not panic")))
         })?;
         let client = ApiClient::new();
         network.list_honest_nodes().for_each(|node| sample_status(network, &client, node));
-        Ok(summary)
+        Ok(observations)
     }
 
-    fn check_nodes(&mut self, digests: &DropletDigests, summary: HostSummary) -> Result<HostReport> {
+    fn check_nodes(
+        &mut self,
+        digests: &DropletDigests,
+        summary: HostSummary,
+        reads: Vec<ReadSample>,
+    ) -> Result<HostReport> {
         let Session { scenario, network, .. } = self.session;
         let (start_time, block_count) = (Instant::now(), network.chain.get_block_count());
         let nodes = finish_network(network, digests, scenario.timeout_s)?;
@@ -120,6 +133,7 @@ impl<'a> HostSession<'a> {
             check_s: start_time.elapsed().as_secs_f64(),
             host_cpu_fraction: summary.host_cpu_fraction,
             block_count,
+            reads,
             nodes: nodes.iter().map(|node| (node.plan.name.clone(), node.into())).collect(),
             link_log: LinkLogFile::open(self.session.shared_directory)?.read_log()?,
             checkpoint: self.save_checkpoint()?,
@@ -165,37 +179,6 @@ impl<'a> HostSession<'a> {
             }
             thread::sleep(TICK_INTERVAL);
         }
-    }
-}
-
-/// Posts each block for which this machine is drawn to a local node. The other machines depend on gossip.
-///
-/// A block whose machines are all down enters the network with the next one, whose receiver reports the gap.
-fn submit_assigned_blocks(network: &Network, seed: u64, host: &HostOptions, stop: &StopFlag) {
-    let mut honest_ips: Vec<_> = network
-        .list_plans()
-        .filter(|plan| plan.group.is_honest() && !plan.group.is_joiner())
-        .map(|plan| plan.profile.address.ip())
-        .collect();
-    honest_ips.sort();
-    honest_ips.dedup();
-    let Ok(own_index) = honest_ips.binary_search(&host.hosts.get_addresses()[host.host_index]) else {
-        return;
-    };
-
-    let (client, mut target_rng) = (ApiClient::new(), derive_rng(seed, "submitter", own_index as u64));
-    let mut next_height = network.chain.get_block_count() - 1;
-    while !stop.is_set() {
-        let block_count = network.chain.get_block_count();
-        for height in next_height..block_count {
-            let mut rng = derive_rng(seed, "submitting hosts", height);
-            if (0..SUBMITTER_COUNT).any(|_| rng.random_range(0..honest_ips.len()) == own_index) {
-                thread::sleep(SUBMIT_DELAY);
-                submit_block(network, &client, height, &mut target_rng);
-            }
-        }
-        next_height = block_count;
-        thread::sleep(TICK_INTERVAL);
     }
 }
 
