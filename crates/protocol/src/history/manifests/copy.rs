@@ -38,6 +38,7 @@ pub(super) struct Copier {
     /// Whether complete copies stay in memory while others are in progress, so that a redraw deletes nothing.
     pub(super) is_store_deferred: bool,
     /// Permutes nearby epochs, so that the joiners of one id complete different ones first and can serve each other.
+    /// A sole joiner keeps the epoch order, in which a holder of only a prefix of its claims still supplies that prefix.
     order_mask: Option<u64>,
     /// The droplets verified so far.
     pub(super) droplet_count: u64,
@@ -210,6 +211,12 @@ impl Copier {
         }
     }
 
+    /// Whether a peer with the node's slice id lacks an epoch that is in progress.
+    fn has_other_joiner(&self, node: &NodeState, fetcher: &Fetcher) -> bool {
+        let mut peers = fetcher.peers.iter().filter(|(_, peer)| peer.announcement.slice == node.slice);
+        peers.any(|(_, peer)| self.copies.keys().any(|id| !peer.has_slice(id.epoch)))
+    }
+
     pub(super) fn poll(&mut self, node: &NodeState, fetcher: &mut Fetcher, actions: &mut Actions) {
         let can_store = !self.is_store_deferred || self.iter_needs().next().is_none();
         let is_complete = |_: &CopyId, copy: &mut SliceCopy| can_store && !copy.is_verified.contains(&false);
@@ -222,7 +229,7 @@ impl Copier {
             }
         }
         // An archive serves all of its clients in epoch order.
-        let is_permuted = self.copies.len() > MAX_ARCHIVE_COPY_COUNT;
+        let is_permuted = self.copies.len() > MAX_ARCHIVE_COPY_COUNT && self.has_other_joiner(node, fetcher);
         let mut needs = Vec::from_iter(self.iter_needs());
         needs.sort_by_key(|(request, _)| match request {
             Request::Droplet { epoch, .. } if is_permuted => Some(
