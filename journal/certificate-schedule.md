@@ -20,7 +20,7 @@ The genesis file declares which heights have a certificate. A block waits for th
 | Header sync | Refuse a batch without its scheduled certificates, or ignore the schedule | Ignore it. Nodes with different tables must not ban each other, and complete segments carry no optional certificate. |
 | An unscheduled certificate | Refuse it, keep it, or keep it at the tip | At the tip, since a POST must end in one. It has its own kind in the open segment and is in no summary. A filter on reading would have dropped those that 0.2.0 stored there, and a listed one would be fetched by peers and then count as lost. |
 | First-hand heights | In the superblock, or in a blob | A blob, since a ledger that alternates between nodes gives any number of ranges. Its loss only causes refusals. It costs one write for a POST with an uncertified block, and only without a schedule. |
-| Blocks from before the upgrade | First-hand at once, or once the node has its peers' certificates | The second. A joiner of 0.2.0 was ready before it had certificates and recorded nothing of it, so its directory looks like that of a sparse ledger. This is the one use of a vote that is left, it applies once, and a schedule overrides it. |
+| Blocks from before the upgrade | First-hand at once, or once the node has its peers' certificates | The second. A joiner of 0.2.0 was ready before it had certificates and recorded nothing of it, so its directory looks like that of a sparse ledger. Only [announcements](bugs/upgraded_joiner_omits_certificates.md) confirm that, once, and a schedule overrides them. |
 | An existing output file | Check it at each start, or record the check | Record the schedule's hash in the file's checkpoint. The check costs a read for each record whose certificate is coded. |
 | Peers of 0.2.0 | Announce `Syncing` while a certificate is missing, or claim it like a lost one | Claim it. One certificate that nobody has would otherwise keep every node `Syncing`. The bounded `Syncing` of a backlog stays, since a node without a schedule cannot know what it lacks. |
 

@@ -1,7 +1,8 @@
 """A node of a dense ledger that is upgraded before it has its certificates delivers no block without one.
 
-The genesis file has no schedule, and the only seed that answers has stripped the certificates. Requires the binary
-directory of 6f1e2f3 in CISTERN_RELEASED_BINARIES. With CISTERN_CONTROL=1, the upgraded node has `interval = 1`.
+The genesis file has no schedule, and the only seed that answers has stripped the certificates. One node keeps its
+seeds, and the other restarts without any. Requires the binary directory of 6f1e2f3 in CISTERN_RELEASED_BINARIES.
+With CISTERN_CONTROL=1, the upgraded nodes have `interval = 1`.
 """
 
 from pathlib import Path
@@ -20,14 +21,20 @@ def check_upgraded_joiner() -> Verdict:
     liar = create_node(chain, "6f1e2f3").start_process().require_status()
     response = liar.send_request("POST", "/v1/blocks", chain.encode_sparse_records(chain.heights, ()))
     require_condition(response.status_code == 200, f"POST /v1/blocks returned {response}")
-    joiner = create_node(chain, "6f1e2f3", [liar.listen_address, create_node(chain, None).listen_address])
-    joiner.start_process().require_status(held_height=BLOCK_COUNT - 1).stop_process()
+    seed_addresses = [liar.listen_address, create_node(chain, None).listen_address]
+    joiners = {Path(f"{name}.blocks"): create_node(chain, "6f1e2f3", seed_addresses) for name in ("seeded", "seedless")}
+    for joiner in joiners.values():
+        joiner.start_process().require_status(held_height=BLOCK_COUNT - 1).stop_process()
 
-    chain.has_schedule, output_path = IS_CONTROL, Path("output.blocks")
-    joiner.set_base_command().start_process("--output", output_path).require_status()
-    wait_until(lambda: joiner.has_status(delivered_height=BLOCK_COUNT - 1), OBSERVATION_S)
-    missing_count = count_missing_certificates(chain, output_path.read_bytes())
-    return Verdict(missing_count == 0, f"{missing_count=}, {joiner.format_status('delivered_height')}")
+    chain.has_schedule = IS_CONTROL
+    joiners[Path("seedless.blocks")].seed_addresses = []
+    for output_path, joiner in joiners.items():
+        joiner.set_base_command().start_process("--output", output_path).require_status()
+    wait_until(
+        lambda: any(joiner.has_status(delivered_height=BLOCK_COUNT - 1) for joiner in joiners.values()), OBSERVATION_S
+    )
+    missing_counts = {path.stem: count_missing_certificates(chain, path.read_bytes()) for path in joiners}
+    return Verdict(not any(missing_counts.values()), f"{missing_counts=}")
 
 
 if __name__ == "__main__":

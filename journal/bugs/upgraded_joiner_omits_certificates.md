@@ -1,16 +1,32 @@
 # An upgraded joiner takes missing certificates for absent ones
 
-**Found by** a model that tested upgrades. **Open.**
+**Found by** a model that tested upgrades. **Fixed.**
 
 **Symptom.** On a dense ledger without a schedule, a node of 0.2.0 got 600 blocks from a seed that had stripped their certificates,
 and was then upgraded. Its other seed was down. After 25 s it wrote 596 records without a certificate, as 0.2.0 itself does.
 
-**Cause.** The blocks of an old directory become [first-hand](../certificate-schedule.md) once no peer claims more certificates, so
-that a sparse ledger returns what it holds. That is a conclusion from silence. A node without seeds draws it at its start.
+**Cause.** The blocks of an old directory became [first-hand](../certificate-schedule.md) once no peer claimed more certificates, so
+that a sparse ledger returns what it holds. An unreached seed and an unmet claim each counted for 25 s, and a node without seeds
+concluded at its start. All three are conclusions from silence.
 
 **Options.** The directory has the same certificates as one of a ledger that certifies only checkpoints and its tip, so no local
-check separates them. Refusing both breaks the sparse ledger's upgrade. Accepting both at once would omit certificates beside honest
-peers too. The wait in between costs a sparse node a 503 until 25 s after its first peer if a seed is dead, and for as long as it
-has seeds and no peer. Release 0.2.0 also answers 503 in the second case. A schedule ends both faults.
+check separates them.
 
-**Test.** `checks/regressions/upgraded_joiner_omits_certificates.py`. Its control, with `interval = 1`, passes.
+| Rule | Verdict |
+| --- | --- |
+| Refuse every inherited block without a certificate | Never wrong, but a sparse ledger's nodes stop returning their own blocks at the upgrade. |
+| Accept only a directory with optional certificates in every interval | A liar strips to that pattern, and a ledger that certifies only checkpoints is refused. |
+| Half of the seeds, as for the clock | The liar of the symptom is half. |
+| **Every seed, or a conclusive draw, announces the blocks with no further certificate, and no peer claims one** | Chosen. It has no timeout, and a claimant that leaves still counts until a restart. |
+
+The address book of 0.2.0 records whether a seed was ever reached. That separates a joiner that was restarted without `--peer`, which
+must wait, from the first node of a network, which returns the blocks that were posted to it while all its followers are down.
+
+**Cost.** A sparse node answers 503 for its inherited blocks while a seed is dead in a network of under 16 subnets, or while a liar
+claims more. The response names the schedule, which its ledger needs in any case.
+
+**Limit.** If all seeds lie and no holder is connected, the node sees exactly what the follower of a sparse ledger sees. So does a
+node that never had a seed and was fed by a peer that dialed it. Only a declared schedule separates those.
+
+**Test.** `checks/regressions/upgraded_joiner_omits_certificates.py`. The protocol test is
+`silence_makes_no_inherited_block_first_hand`.

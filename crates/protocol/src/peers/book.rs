@@ -110,6 +110,10 @@ impl AddressBook {
         self.entries.get_mut(&address)
     }
 
+    pub(super) fn has_ever_reached_seed(&self) -> bool {
+        !self.scopes.confirmed.is_empty()
+    }
+
     pub(super) fn get_seeds(&self) -> &BTreeSet<SocketAddr> {
         &self.seeds
     }

@@ -53,9 +53,6 @@ pub(super) struct Deliveries {
     pub(super) needed_heights: RangeSet<u64>,
     /// Without a schedule, these blocks are delivered as the node got them.
     pub(super) first_hand_heights: RangeSet<u64>,
-    /// The blocks below this height become first-hand once the node has the certificates of its peers. An earlier release
-    /// stored them, and did not record whether it had finished fetching certificates.
-    pub(super) inherited_next_height: u64,
     /// The handovers of each awaited interval, and the height below which they were looked up.
     pub(super) handovers: BTreeMap<u64, (HeightMask, u64)>,
     /// Since when the next block of each stream has waited with no awaited certificate arriving.

@@ -5,6 +5,7 @@
 mod backlog;
 mod catch_up;
 mod delivery;
+mod inherited;
 mod requests;
 mod shards;
 mod sync;
@@ -19,6 +20,7 @@ use cistern_code::certificates::{HeightMask, get_interval, get_interval_heights}
 use self::catch_up::CatchUp;
 pub(crate) use self::delivery::CertificateWait;
 use self::delivery::Deliveries;
+use self::inherited::InheritedBlocks;
 use self::shards::Shards;
 use self::sync::CertificateSync;
 use crate::fetch::{ForkCheck, Need, Peer, PendingRequest, Priority, Requester};
@@ -46,6 +48,8 @@ pub(crate) struct Certificates {
     shards: Shards,
     deliveries: Deliveries,
     catch_up: CatchUp,
+    /// Until they are first-hand.
+    inherited: Option<InheritedBlocks>,
     /// Whether the scan of an output file needs certificates. It reads those of several intervals at once.
     pub(crate) is_scanning: bool,
 }
@@ -141,7 +145,7 @@ impl Certificates {
             }
             CertificateOutcome::FirstHand(heights) => self.deliveries.first_hand_heights.extend(heights),
             CertificateOutcome::Inherited { next_height } => {
-                self.deliveries.inherited_next_height = next_height
+                self.inherited = Some(InheritedBlocks::new(next_height))
             }
             CertificateOutcome::Unscheduled { certificate_count } => {
                 node.local.certificates.status.unscheduled_certificate_count += certificate_count;
@@ -218,11 +222,11 @@ impl Certificates {
         if is_review_due {
             fetcher.requests.polls.schedule_poll(Requester::Certificates);
             self.catch_up.update(node, peering, fetcher, &self.sync, self.shards.is_adopting());
-            if self.deliveries.inherited_next_height > 0
+            if self.inherited.as_mut().is_some_and(|inherited| inherited.review_peers(node, peering, fetcher))
                 && self.is_complete(node, peering, fetcher)
                 && !self.catch_up.awaits_announcement(fetcher)
+                && let Some(InheritedBlocks { heights, .. }) = self.inherited.take()
             {
-                let heights = 0..std::mem::take(&mut self.deliveries.inherited_next_height);
                 self.deliveries.first_hand_heights.insert(heights.clone());
                 run_job(actions, CertificateJob::RecordFirstHand(heights));
             }

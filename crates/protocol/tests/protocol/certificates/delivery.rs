@@ -8,7 +8,7 @@ use cistern_protocol::*;
 
 use super::harness::Behavior::*;
 use super::harness::*;
-use crate::common::{STEP, receive_announcement};
+use crate::common::{BLOCK_ID, STEP, receive_announcement};
 
 pub const SECOND: Duration = Duration::from_secs(1);
 const HELD_HEIGHTS: [u64; 2] = [1, 2];
@@ -321,13 +321,34 @@ fn refusal_without_a_schedule_names_each_remedy() {
     }
 }
 
+/// Returns whether a node delivers an inherited block that has no certificate. Seed `n` is peer `n`, or else unreachable.
+fn delivers_inherited_block(peers: &[Vec<ScriptedPeer>], seed_indices: &[u8]) -> bool {
+    let tip = Some(Tip { height: 299, id: BLOCK_ID, timestamp_ms: 0 });
+    let peers = peers.concat().into_iter().map(|peer| ScriptedPeer { tip: peer.tip.or(tip), ..peer });
+    let config = Config { has_seeds: !seed_indices.is_empty(), ..create_config() };
+    let mut harness = start_node(config, &[peers.collect()]).open_stream();
+    let seeds = seed_indices.iter().map(|&index| ([127, 1, index, 1], 1000 + u16::from(index)).into());
+    harness.events.retain(|event| !matches!(event, Event::SeedsResolved(_)));
+    harness.events.push_front(Event::SeedsResolved(Vec::from_iter(seeds).into()));
+    harness.events.push_back(create_outcome(CertificateOutcome::Inherited { next_height: 300 }));
+    harness.run_for(300 * SECOND).has_delivered
+}
+
 #[test]
-fn inherited_blocks_are_first_hand_unless_the_node_was_upgraded_before_it_had_their_certificates() {
-    for (peers, is_expected) in [(list_deniers(3), true), (list_full_holders(3, Busy), false)] {
-        let mut harness = start_read(&[peers]);
-        harness.events.push_back(create_outcome(CertificateOutcome::Inherited { next_height: 300 }));
-        assert_eq!(harness.run_for(90 * SECOND).has_delivered, is_expected);
-    }
+fn inherited_blocks_are_first_hand_once_all_seeds_or_a_conclusive_draw_have_no_further_certificate() {
+    assert!(delivers_inherited_block(&[list_deniers(3)], &[1, 2]));
+    assert!(delivers_inherited_block(&[list_deniers(16)], &[1, 200]));
+    assert!(delivers_inherited_block(&[], &[]));
+}
+
+#[test]
+fn silence_makes_no_inherited_block_first_hand() {
+    assert!(!delivers_inherited_block(&[list_deniers(3)], &[1, 200]));
+    assert!(!delivers_inherited_block(&[make_inbound(list_deniers(100))], &[200]));
+    assert!(!delivers_inherited_block(&[list_full_holders(3, Busy)], &[1]));
+    assert!(!delivers_inherited_block(&[list_deniers(100), list_full_holders(1, Silent)], &[1]));
+    let tip = Some(Tip { height: 99, id: BLOCK_ID, timestamp_ms: 0 });
+    assert!(!delivers_inherited_block(&[vec![ScriptedPeer { tip, ..list_deniers(1).remove(0) }]], &[1]));
 }
 
 #[test]
