@@ -122,6 +122,11 @@ pub(crate) struct NodeOptions {
     #[arg(long, value_name = "COUNT", help_heading = "Peers")]
     max_peers_per_subnet: Option<NonZeroUsize>,
 
+    /// The bound on peer connections, dials included, for a router that tracks few flows; at least 64 [default: by
+    /// descriptors and memory, up to 2880]
+    #[arg(long, value_name = "COUNT", help_heading = "Peers")]
+    max_connections: Option<usize>,
+
     /// How many distinct slices peers must hold before an epoch's raw blocks are deleted, and more if holders share
     /// ids. A lower value than the genesis default of 200 weakens the guarantee against loss [default: the
     /// genesis file's value]
@@ -244,6 +249,7 @@ impl NodeOptions {
                 .max_holders_per_subnet
                 .map_or(defaults.max_holders_per_subnet, NonZeroU32::get),
             max_peers_per_subnet: self.max_peers_per_subnet.map(NonZeroUsize::get),
+            max_connection_count: self.max_connections,
             allowed_scopes: self.allow_scopes.clone(),
             is_full_rebuild: self
                 .join

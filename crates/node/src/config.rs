@@ -22,6 +22,9 @@ use crate::signing::{ManifestSigner, compute_signing_bytes, validate_signers};
 use crate::transport::hooks::ConnectionHook;
 use crate::transport::{SocketLimits, Transport, TransportConfig};
 
+/// The sockets of a node that only follows the chain.
+const MIN_CONNECTION_COUNT: usize = 64;
+
 /// The default of [`NodeConfig::max_holders_per_subnet`].
 pub const DEFAULT_MAX_HOLDERS_PER_SUBNET: u32 = Config::DEFAULT_MAX_HOLDERS_PER_SUBNET;
 
@@ -53,6 +56,8 @@ pub struct NodeConfig {
     /// The bound on known addresses, and on inbound connections, in one subnet. The default is that of
     /// [`PeeringConfig`], which differs between public and local subnets.
     pub max_peers_per_subnet: Option<usize>,
+    /// The bound on peer connections, dials included. Default: what descriptors and memory allow.
+    pub max_connection_count: Option<usize>,
     /// The address scopes that may be dialed besides those of `seeds`, `listen` and `advertise`.
     pub allowed_scopes: Vec<Scope>,
     /// Whether to verify every body of history, even where manifests allow a slice join. `output` implies it.
@@ -106,6 +111,7 @@ impl NodeConfig {
             download_limit: None,
             max_holders_per_subnet: DEFAULT_MAX_HOLDERS_PER_SUBNET,
             max_peers_per_subnet: None,
+            max_connection_count: None,
             allowed_scopes: Vec::new(),
             is_full_rebuild: false,
             requires_slice_copy: false,
@@ -145,6 +151,8 @@ impl NodeConfig {
             format!(
                 "signing manifests keeps an epoch in memory; set --memory-limit to at least {limit_mib}MiB"
             )
+        } else if let Some(count) = self.max_connection_count.filter(|&count| count < MIN_CONNECTION_COUNT) {
+            format!("--max-connections is {count}; expected at least {MIN_CONNECTION_COUNT}")
         } else if let Some(slice_id) = self.slice_id.filter(|&slice_id| slice_id >= slice_count) {
             format!("slice id {slice_id} is not below the slice_count of {slice_count}")
         } else if self.requires_slice_copy && (self.is_full_rebuild || self.output.is_some()) {
@@ -269,14 +277,13 @@ impl NodeConfig {
         limits: SocketLimits,
     ) -> PeeringConfig {
         let defaults = PeeringConfig::new(secret_key, self.genesis.describe(), Some(listen_address));
-        // With too few descriptors or too little memory, inbound connections keep two fifths.
-        let connection_count =
-            limits.get_max_connection_count().min(self.get_memory_budget().connection_count);
-        // Every volunteer of a new network dials its archive.
-        let max_inbound_count =
-            if self.archive_paths.is_empty() { defaults.max_inbound_count } else { usize::MAX };
-        let max_inbound_count = max_inbound_count.min(connection_count * 2 / 5);
-        PeeringConfig {
+        let mut config = PeeringConfig {
+            // Every volunteer of a new network dials its archive.
+            max_inbound_count: if self.archive_paths.is_empty() {
+                defaults.max_inbound_count
+            } else {
+                usize::MAX
+            },
             advertise: self.advertise,
             is_temporary: self.is_temporary || self.is_dry_run,
             allowed_scopes: self
@@ -285,8 +292,6 @@ impl NodeConfig {
                 .copied()
                 .chain(iter_literal_scopes(&self.seeds))
                 .collect(),
-            max_outbound_count: defaults.max_outbound_count.min(connection_count - max_inbound_count),
-            max_inbound_count,
             max_peers_per_public_subnet: self
                 .max_peers_per_subnet
                 .unwrap_or(defaults.max_peers_per_public_subnet),
@@ -294,6 +299,10 @@ impl NodeConfig {
                 .max_peers_per_subnet
                 .unwrap_or(defaults.max_peers_per_local_subnet),
             ..defaults
-        }
+        };
+        let connection_count =
+            limits.get_max_connection_count().min(self.get_memory_budget().connection_count);
+        config.limit_connections(connection_count.min(self.max_connection_count.unwrap_or(usize::MAX)));
+        config
     }
 }

@@ -330,6 +330,7 @@ impl Node {
             Some(plan.profile.address),
         );
         peering.verify_record = verify_record;
+        plan.group.max_connections.into_iter().for_each(|count| peering.limit_connections(count));
         if let Some(count) = world.options.max_address_count.filter(|_| !plan.group.is_joiner()) {
             peering.max_address_count = count;
         }

@@ -280,6 +280,9 @@ impl AddressBook {
     }
 
     /// Answers `query` for the peer with `key`, omitting addresses of a narrower scope than the peer's.
+    ///
+    /// An address that only its owner has named is withheld until a dial-back has reached it, so those of undialable
+    /// nodes never spread. Reported ones fill at most half of a response. A query for a slice gets all kinds.
     pub(super) fn select_records(
         &self,
         query: &Query,
@@ -291,12 +294,18 @@ impl AddressBook {
         let mut selected: Vec<_> = usable
             .filter_map(|entry| Some((entry, entry.record.as_ref()?)))
             .filter(|(_, record)| record.key != key && Scope::from_ip(record.address.ip()) >= scope)
-            .filter(|(_, record)| query.slice.is_none_or(|slice| slice == record.slice))
+            .filter(|(entry, record)| match query.slice {
+                Some(slice) => slice == record.slice,
+                None => entry.source != Source::Inbound || !self.is_allowed(record.address),
+            })
             .filter(|(_, record)| !query.known.contains(record))
-            .map(|(entry, record)| (entry.draw_rank(random), record))
+            .map(|(entry, record)| (entry.source != Source::Reached, entry.draw_rank(random), record))
             .collect();
-        selected.sort_unstable_by_key(|(rank, _)| *rank);
-        selected.into_iter().take(query.max_count.into()).map(|(_, record)| record.clone()).collect()
+        selected.sort_unstable_by_key(|&(is_unconfirmed, rank, _)| (is_unconfirmed, rank));
+        let max_count = usize::from(query.max_count);
+        let unconfirmed_count = if query.slice.is_some() { max_count } else { max_count.div_ceil(2) };
+        selected.truncate(max_count.min(selected.partition_point(|item| !item.0) + unconfirmed_count));
+        selected.into_iter().map(|(.., record)| record.clone()).collect()
     }
 }
 

@@ -29,7 +29,7 @@ pub struct PeeringConfig {
     /// The limit on outbound connections, dials in progress included. Only a long rebuild on a fast link uses over
     /// 400. Default: 2,560.
     pub max_outbound_count: usize,
-    /// The limit on inbound connections; a further one evicts another. Default: 320.
+    /// The limit on inbound and introduced connections. Default: 320.
     pub max_inbound_count: usize,
     /// The capacity of the address book, at about 330 bytes of memory an address. Default: 4,096.
     pub max_address_count: usize,
@@ -66,6 +66,12 @@ impl PeeringConfig {
             max_peers_per_local_subnet: 1024,
             verify_record: PeerRecord::has_valid_signature,
         }
+    }
+
+    /// Lowers both limits to a sum of at most `connection_count`, of which inbound connections keep two fifths.
+    pub fn limit_connections(&mut self, connection_count: usize) {
+        self.max_inbound_count = self.max_inbound_count.min(connection_count * 2 / 5);
+        self.max_outbound_count = self.max_outbound_count.min(connection_count - self.max_inbound_count);
     }
 
     pub(super) fn get_subnet_limit(&self, ip: IpAddr) -> usize {

@@ -4,20 +4,14 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use rand::Rng;
-
-use super::config::PeeringConfig;
+use super::PeerInfo;
 use super::entry::Source;
 use super::exchange::QueryState;
 use super::holdings::Holdings;
 use super::introductions::IntroductionState;
-use super::{PeerInfo, Random};
 use crate::address::Subnet;
 use crate::wire::ids::{ConnectionId, PeerKey};
 use crate::wire::record::PeerRecord;
-
-/// An inbound connection that has sent no hello for this long is the first to be evicted.
-const SLOW_HELLO_DELAY: Duration = Duration::from_secs(2);
 
 /// A younger outbound connection is recent, and trimmed late, so that a rotation has time to take effect.
 const TRIM_GRACE_PERIOD: Duration = Duration::from_secs(30);
@@ -174,47 +168,6 @@ impl ConnectionTable {
 
     pub(super) fn get_joined_outbound_count(&self) -> usize {
         self.joined_outbound_count
-    }
-
-    /// Returns the connection to close if the inbound connection `newest` exceeds a limit.
-    ///
-    /// A newcomer is admitted even then, so that a full seed still hands out addresses. The subnet with
-    /// the most connections pays, so one site cannot displace the others.
-    pub(super) fn select_evicted(
-        &self,
-        now: Duration,
-        newest: ConnectionId,
-        config: &PeeringConfig,
-        random: &mut Random,
-    ) -> Option<ConnectionId> {
-        let info = &self.connections[&newest].info;
-        let inbound = self.iter().filter(|(_, connection)| !connection.info.is_outbound);
-        let neighbor_count =
-            inbound.clone().filter(|(_, connection)| connection.info.subnet == info.subnet).count();
-        let is_subnet_full = neighbor_count > config.get_subnet_limit(info.address.ip());
-        if !is_subnet_full && inbound.clone().count() <= config.max_inbound_count {
-            return None;
-        }
-        let mut subnet_counts = BTreeMap::<Subnet, usize>::new();
-        for (_, connection) in inbound.clone() {
-            *subnet_counts.entry(connection.info.subnet).or_default() += 1;
-        }
-        inbound
-            .filter(|(_, connection)| !is_subnet_full || connection.info.subnet == info.subnet)
-            .max_by_key(|(id, connection)| {
-                let is_hello_late = !connection.is_joined && now >= connection.opened_at + SLOW_HELLO_DELAY;
-                let subnet_count = subnet_counts[&connection.info.subnet];
-                let is_unused = connection.useful_sequence == 0;
-                (
-                    *id != newest,
-                    is_hello_late,
-                    subnet_count,
-                    connection.is_joined,
-                    is_unused,
-                    random.next_u32(),
-                )
-            })
-            .map(|(id, _)| id)
     }
 
     /// Returns the joined outbound connections beyond `target_count`: the least useful, then the oldest. The most

@@ -13,6 +13,7 @@ use super::entry::Source;
 use super::selection::{Usage, find_candidates, rank_candidates};
 use super::{Peering, add_jitter};
 use crate::wire::event::{Action, Actions};
+use crate::wire::ids::ConnectionId;
 
 /// A round scans the address book, so the events within this interval share one.
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(5);
@@ -45,6 +46,9 @@ const MAX_WINDOW_DIAL_AGE: Duration = Duration::from_secs(5);
 const MIN_SEED_WAIT: Duration = Duration::from_millis(100);
 const MAX_SEED_WAIT: Duration = Duration::from_secs(1);
 
+/// The dials in progress to the addresses of inbound peers.
+const MAX_CONFIRMATION_COUNT: usize = 32;
+
 const IDLE_ROTATION_INTERVAL: Duration = Duration::from_secs(60);
 const SHORT_ROTATION_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -54,6 +58,8 @@ pub(super) struct Dialer {
     pub pending: BTreeMap<SocketAddr, (Duration, Source)>,
     /// Addresses to dial although their owners are connected.
     queued_dials: BTreeSet<SocketAddr>,
+    /// The open inbound connections whose listening address no dial has reached.
+    pub unconfirmed_peers: BTreeSet<ConnectionId>,
     budget: TokenBucket,
     last_round_at: Duration,
     pub next_round_at: Duration,
@@ -70,6 +76,7 @@ impl Dialer {
         Self {
             pending: BTreeMap::new(),
             queued_dials: BTreeSet::new(),
+            unconfirmed_peers: BTreeSet::new(),
             budget: TokenBucket::new(now, DIAL_BURST_COUNT),
             last_round_at: now,
             next_round_at: now,
@@ -93,6 +100,11 @@ impl Dialer {
             self.request_round();
         }
         has_capacity
+    }
+
+    pub(super) fn queue_confirmation(&mut self, id: ConnectionId) {
+        self.unconfirmed_peers.insert(id);
+        self.request_round();
     }
 
     /// Ends the dial to `address`, and returns the source that the address had when it was dialed.
@@ -125,6 +137,33 @@ impl Peering {
         }
         self.dial_seeds(now, actions);
         self.dial_missing_peers(now, actions);
+        self.dial_unconfirmed_peers(now, actions);
+    }
+
+    /// Dials the addresses that inbound peers advertise. Only one that answers is forwarded.
+    fn dial_unconfirmed_peers(&mut self, now: Duration, actions: &mut Actions) {
+        if self.dialer.unconfirmed_peers.is_empty() {
+            return;
+        }
+        let pending_count = self.dialer.pending.values().filter(|dial| dial.1 == Source::Inbound).count();
+        let mut free_count =
+            MAX_CONFIRMATION_COUNT.saturating_sub(pending_count).min(self.count_free_descriptors());
+        while free_count > 0
+            && let Some(id) = self.dialer.unconfirmed_peers.pop_first()
+        {
+            if let Some(address) = self.connections.get(id).and_then(Connection::get_listen_address)
+                && self
+                    .book
+                    .get(address)
+                    .is_some_and(|entry| entry.source == Source::Inbound && entry.failure_count == 0)
+                && self.book.is_allowed(address)
+                && !self.dialer.pending.contains_key(&address)
+                && self.iter_outbound_handshakes().all(|connection| connection.info.address != address)
+            {
+                self.start_dial(now, address, actions);
+                free_count -= 1;
+            }
+        }
     }
 
     /// Dials one address beyond the target, ignoring its rank, so that partitions merge and a set of peers

@@ -12,9 +12,9 @@ use crate::address::{Scope, Subnet, canonicalize_address};
 use crate::wire::event::{Action, Actions, DialFailure};
 use crate::wire::ids::{ConnectionId, Now, PeerKey};
 use crate::wire::peering_message::{
-    DRAIN_CAPABILITY, FORK_EVIDENCE_CAPABILITY, Hello, INTRODUCTIONS_CAPABILITY, MANIFEST_KEYS_CAPABILITY,
-    PROTOCOL_VERSIONS, PeeringMessage, SLICE_INTRODUCTIONS_CAPABILITY, TEMPORARY_PEER_FLAG,
-    TEMPORARY_PEERS_CAPABILITY,
+    DRAIN_CAPABILITY, FORK_EVIDENCE_CAPABILITY, Hello, INBOUND_LEASES_CAPABILITY, INTRODUCTIONS_CAPABILITY,
+    MANIFEST_KEYS_CAPABILITY, PROTOCOL_VERSIONS, PeeringMessage, SLICE_INTRODUCTIONS_CAPABILITY,
+    TEMPORARY_PEER_FLAG, TEMPORARY_PEERS_CAPABILITY,
 };
 use crate::wire::record::PeerRecord;
 
@@ -99,16 +99,15 @@ impl Peering {
             capabilities: INTRODUCTIONS_CAPABILITY
                 | SLICE_INTRODUCTIONS_CAPABILITY
                 | FORK_EVIDENCE_CAPABILITY
+                | INBOUND_LEASES_CAPABILITY
                 | MANIFEST_KEYS_CAPABILITY
                 | TEMPORARY_PEERS_CAPABILITY
                 | if self.is_leaving { DRAIN_CAPABILITY | TEMPORARY_PEER_FLAG } else { 0 }
                 | if self.config.is_temporary { TEMPORARY_PEER_FLAG } else { 0 },
         };
         send_message(actions, id, PeeringMessage::Hello(Box::new(hello)));
-        if !is_outbound
-            && let Some(evicted) = self.connections.select_evicted(now, id, &self.config, &mut self.random)
-        {
-            self.close_connection(now, evicted, "evicted at the inbound connection limit", actions);
+        if !is_outbound {
+            self.limit_inbound_handshakes(now, id, actions);
         }
     }
 
@@ -173,6 +172,11 @@ impl Peering {
             self.close_connection(now, existing_id, reason, actions);
         }
 
+        if !is_outbound && let Err(reason) = self.acquire_inbound_slot(now, id, hello.capabilities, actions) {
+            // A full seed still hands out addresses.
+            hello.query.into_iter().for_each(|query| self.answer_query(now, id, query, actions));
+            return Err(reason);
+        }
         if self.connections.get_joined_count() == 0 {
             self.exchange.restart(now);
         }
@@ -225,6 +229,9 @@ impl Peering {
         if let Some(address) = listen_address {
             let source = if is_outbound { Source::Reached } else { Source::Inbound };
             self.book.insert_confirmed(address, connection.record.as_ref(), source);
+            if !is_outbound && !self.book.has_reached(address, key) {
+                self.dialer.queue_confirmation(id);
+            }
         }
         if let Some(record) = &connection.record {
             connection.info.slice = record.slice;
@@ -266,6 +273,7 @@ impl Peering {
         let Some(connection) = self.connections.remove(id) else { return false };
         let PeerInfo { key, address, is_outbound, .. } = connection.info;
         self.introductions.handle_closed(&connection);
+        self.dialer.unconfirmed_peers.remove(&id);
         if connection.is_joined {
             self.changes.push_back(PeerChange::Left(id));
         } else if is_outbound {
@@ -275,9 +283,10 @@ impl Peering {
             self.record_dial_failure(now, address, kind, reason.unwrap_or("closed during the handshake"));
         }
         if let Some(entry) = connection.get_listen_address().and_then(|address| self.book.get_mut(address)) {
-            // A node that a full seed evicted before answering knows no other address.
+            // A node that a full seed has refused, or evicted before answering, may know no other address.
             let needs_addresses = connection.is_joined
-                && connection.queries.requested_count.is_some()
+                && (connection.queries.requested_count.is_some()
+                    || now < connection.opened_at + LOST_REDIAL_DELAY / 2)
                 && self.connections.get_joined_count() == 0;
             let delay =
                 if reason.is_some() && !needs_addresses { CLOSED_REDIAL_DELAY } else { LOST_REDIAL_DELAY };

@@ -14,6 +14,7 @@ mod exchange;
 mod handshake;
 mod holders;
 mod holdings;
+mod inbound_slots;
 mod introductions;
 mod leaving;
 mod maintenance;
@@ -121,6 +122,7 @@ pub(crate) struct Peering {
     /// A moving average over outbound handshakes.
     typical_rtt: Option<Duration>,
     useful_sequence: u64,
+    last_eviction_at: Duration,
     /// When unconfirmed holders may be dialed next.
     next_confirmation_at: Duration,
     changes: VecDeque<PeerChange>,
@@ -165,6 +167,7 @@ impl Peering {
             maintenance: Maintenance::new(now.monotonic),
             typical_rtt: None,
             useful_sequence: 0,
+            last_eviction_at: now.monotonic,
             next_confirmation_at: now.monotonic,
             changes: VecDeque::new(),
             own_evidence: None,

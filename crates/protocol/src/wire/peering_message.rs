@@ -38,6 +38,9 @@ pub const BUNDLE_ROOTS_CAPABILITY: u64 = 1 << 7;
 /// The bit of [`Hello::capabilities`] for introductions that name a slice id, and for provisional slices.
 pub const SLICE_INTRODUCTIONS_CAPABILITY: u64 = 1 << 8;
 
+/// The bit of [`Hello::capabilities`] for a sender that dials again later if a full node refuses it.
+pub const INBOUND_LEASES_CAPABILITY: u64 = 1 << 14;
+
 /// The largest number of records in [`PeeringMessage::Records`].
 pub const MAX_RECORDS_PER_MESSAGE: usize = 512;
 

@@ -214,6 +214,8 @@ pub struct GroupSpec {
     pub hosts: Option<[usize; 2]>,
     /// The value of `--memory-limit`.
     pub memory_limit: Option<ByteSize>,
+    /// The value of `--max-connections`.
+    pub max_connections: Option<usize>,
     /// The error of each node's wall clock; negative is slow.
     #[serde(default)]
     pub clock_offset_s: f64,

@@ -248,6 +248,9 @@ impl Network {
         if let Some(count) = plan.group.min_saved_slices {
             add_option("--min-saved-slices", count.to_string().into());
         }
+        if let Some(count) = plan.group.max_connections {
+            add_option("--max-connections", count.to_string().into());
+        }
         if self.uses_host_addresses {
             add_option("--max-holders-per-subnet", self.list_plans().count().to_string().into());
         }

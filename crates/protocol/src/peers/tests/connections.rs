@@ -1,6 +1,8 @@
 //! Handshakes, limits, bans and reachability between a few nodes.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use super::network::{Network, RTT, create_address};
 use crate::peers::bans::{BanList, MAX_BAN_COUNT};
@@ -104,6 +106,7 @@ fn ban_refuses_the_key_but_not_its_ip_address() {
     network.call_node(0, |peering, now, actions| {
         peering.ban_peer(now, &liar, "bad droplet".to_owned(), actions)
     });
+    network.nodes[0].dialed.clear();
     let neighbor = network.add_custom_node(
         SocketAddr::new(liar.address.ip(), 7001),
         vec![create_address(0)],
@@ -175,6 +178,67 @@ fn eviction_takes_from_the_largest_subnet() {
     assert_eq!(peers.values().filter(|peer| peer.slice <= 3).count(), 3);
 }
 
+/// Returns a node with `slot_count` inbound slots, and a client in each. No client can be dialed.
+fn create_full_node(slot_count: usize) -> Network {
+    let mut network = Network::default();
+    network
+        .add_custom_node(create_address(0), Vec::new(), &[], |config| config.max_inbound_count = slot_count);
+    (0..slot_count).for_each(|_| _ = add_client(&mut network));
+    network.run_for_s(2);
+    assert_eq!(network.nodes[0].peers.len(), slot_count);
+    network
+}
+
+fn add_client(network: &mut Network) -> usize {
+    let address = create_address(network.nodes.len());
+    network.add_custom_node(address, vec![create_address(0)], &[], |config| config.listen = None)
+}
+
+/// Returns the indices of the first node's peers.
+fn list_clients(network: &Network) -> BTreeSet<u32> {
+    network.nodes[0].peers.values().map(|peer| peer.slice).collect()
+}
+
+#[test]
+fn burst_of_dials_evicts_one_unexpired_lease_a_second_and_no_protected_peer() {
+    let mut network = create_full_node(80);
+    let useful_id = *network.nodes[0].peers.keys().next_back().unwrap();
+    network.nodes[0].peering.note_useful(useful_id);
+    (0..10).for_each(|_| _ = add_client(&mut network));
+    network.run_for_s(3);
+    let evicted_count = list_clients(&network).range(81..).count();
+    assert!((1..=3).contains(&evicted_count), "{evicted_count}");
+    network.run_for_s(200);
+    let clients = list_clients(&network);
+    assert_eq!((clients.len(), clients.range(..40).count()), (80, 39));
+    assert!(network.nodes[0].peers.contains_key(&useful_id));
+}
+
+#[test]
+fn expired_leases_and_dialers_of_the_earlier_release_admit_at_once() {
+    for is_expired in [false, true] {
+        let mut network = create_full_node(80);
+        network.run_for_s(if is_expired { 30 } else { 0 });
+        for _ in 0..10 {
+            let index = add_client(&mut network);
+            network.nodes[index].rewrite = Some(Box::new(move |message| match message {
+                PeeringMessage::Hello(hello) if !is_expired => hello.capabilities = 0,
+                _ => {}
+            }));
+        }
+        network.run_until(RTT * 5, |_| false);
+        assert_eq!(list_clients(&network).range(81..).count(), 10, "is_expired: {is_expired}");
+    }
+}
+
+#[test]
+fn unexpired_leases_do_not_close_a_node() {
+    let mut network = create_full_node(8);
+    let newcomer = add_client(&mut network);
+    let is_admitted = |network: &Network| list_clients(network).contains(&(newcomer as u32));
+    assert!(network.run_until(Duration::from_secs(2), is_admitted).is_some());
+}
+
 #[test]
 fn own_dial_confirms_only_a_dialable_inbound_peer() {
     for accepts_inbound in [true, false] {
@@ -185,10 +249,9 @@ fn own_dial_confirms_only_a_dialable_inbound_peer() {
                 *message = PeeringMessage::Pong;
             }
         }));
-        network.run_for_s(1);
+        network.run_until(Duration::from_secs(1), |network| !network.nodes[0].peers.is_empty()).unwrap();
         let (id, peer) = get_first_peer(&network, 0);
         assert!(!network.nodes[0].peering.is_dialable(peer.key));
-        network.call_node(0, |peering, now, _| peering.request_dial(now, peer.key));
         network.run_for_s(15);
         assert_eq!(network.nodes[0].peering.is_dialable(peer.key), accepts_inbound);
         assert_eq!(get_first_peer(&network, 0).0, id);

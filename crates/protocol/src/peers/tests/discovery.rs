@@ -271,3 +271,17 @@ fn future_dated_record_does_not_outrank_a_current_one() {
     book.insert_reported([future.clone(), current.clone(), future], Subnet::from_ip(address.ip()));
     assert_eq!(book.get(address).unwrap().record, Some(current.into()));
 }
+
+#[test]
+fn addresses_of_undialable_nodes_do_not_spread() {
+    let mut network = Network::default();
+    for index in 0..200 {
+        network.add_node(&[0, index % 50]);
+        network.nodes[index].accepts_inbound = index < 50;
+    }
+    network.run_for_s(20);
+    let newcomer = add_newcomer(&mut network, &[1, 2], 400);
+    network.run_for_s(20);
+    let dialed = std::collections::BTreeSet::from_iter(network.nodes[newcomer].dialed.iter().copied());
+    assert_eq!(dialed, (0..50).map(create_address).collect());
+}

@@ -1,0 +1,29 @@
+# Inbound slots and confirmed addresses
+
+## Problem
+
+- Every new connection to a full node evicted a random idle one, which dialed again and evicted another.
+- An undialable node advertises its address until three dial-backs have failed, about 15 s, and nothing retracts a record. Books
+  therefore filled with such addresses. In `returning-small.toml` on 0.2.0, an undialable joiner made 2,907 dials for 76 dialable nodes.
+
+## Leases
+
+| Option | Result, by argument |
+| --- | --- |
+| Refuse at the limit | Idle liars fill every node once, and the network is closed. |
+| Evict only expired leases | A liar reconnects before its lease ends, and takes the slot that it has just freed. The network is closed again. |
+| Also end one lease a second, whatever its age | Chosen. A burst evicts at most the 160 expired leases, and then one a second. |
+| A message with the time of the next expiry | Not built. The dialer would have to bound it, and its delay after a goodbye is such a bound. |
+
+The decision moved from the TLS handshake to the hello, which has the capability and the first query. A dial-back ends before its hello, so
+it no longer evicts anyone. The first build made 60 nodes with one seed of 8 slots miss their 4 s: a refused node got an empty
+response and waited 4 to 8 s. A node with no peers now retries within 1 s after a connection that short.
+
+## Confirmed addresses
+
+The first hop decides. An address that only its owner has named is withheld until a dial-back has reached it, which delays its spread by two
+round trips. With 50 dialable and 150 undialable nodes that start together, a newcomer then dials exactly the 50
+(`addresses_of_undialable_nodes_do_not_spread`). The bound on reported records only halves the speed at which other dead addresses spread: those
+of nodes that have left, and those that 0.2.0 forwards.
+
+A retraction of the record was rejected, since it would have to reach every book that the record has reached.
