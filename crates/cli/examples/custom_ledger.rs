@@ -206,6 +206,19 @@ mod tests {
     }
 
     #[test]
+    fn ledger_conforms() {
+        let key = SigningKey::from_bytes(&[7; 32]);
+        let ledger =
+            AuthorityLedger { authority: key.verifying_key(), declarations: Declarations::default() };
+        let mut stream = Bytes::from(sign_chain(&key, &ledger, 3));
+        let records = std::iter::from_fn(|| match cistern_ledger::parse_record(&ledger, &mut stream) {
+            Ok(Parsed::Complete(record)) => Some(record),
+            _ => None,
+        });
+        cistern_ledger::conformance::check_ledger(&ledger, &Vec::from_iter(records)).unwrap();
+    }
+
+    #[test]
     fn record_with_a_flipped_bit_in_is_certified_is_refused() {
         let key = SigningKey::from_bytes(&[7; 32]);
         let ledger =

@@ -29,5 +29,7 @@ pub(crate) fn read_genesis(path: &Path) -> Result<Genesis> {
     let text = read_text_file(path, MAX_GENESIS_SIZE)
         .with_context(|| format!("cannot read the genesis file {}", path.display()))?;
     let parse = PARSER.get_or_init(|| |text| Ok(Genesis::parse(text)?));
-    parse(&text).with_context(|| format!("invalid genesis file {}", path.display()))
+    parse(&text)
+        .inspect(crate::heights::set_offset)
+        .with_context(|| format!("invalid genesis file {}", path.display()))
 }

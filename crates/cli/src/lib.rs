@@ -4,6 +4,7 @@
 mod client;
 mod commands;
 mod genesis;
+mod heights;
 mod input;
 mod keepalive;
 mod keys;
@@ -131,7 +132,7 @@ fn report_error(error: anyhow::Error) -> ExitCode {
         let _ = error.print();
         return ExitCode::from(error.exit_code() as u8);
     }
-    let line = format!("error: {error:#}\n");
+    let line = heights::convert_text(&format!("error: {error:#}\n"));
     stderr::queue_task(move || _ = io::stderr().write_all(line.as_bytes()));
     if needs_operator(&error) {
         ExitCode::from(2)

@@ -78,11 +78,11 @@ impl Write for LineWriter<'_> {
             count => format!(" ({count} similar lines were suppressed)\n"),
         };
         let progress_bars = self.progress_bars.clone();
-        let bytes = [line.trim_ascii_end(), suffix.as_bytes()].concat();
+        let text = crate::heights::convert_text(&String::from_utf8_lossy(line.trim_ascii_end())) + &suffix;
         stderr::queue_task(move || {
             // `MultiProgress::suspend` would panic on a write error.
             _ = progress_bars.clear();
-            _ = io::stderr().write_all(&bytes);
+            _ = io::stderr().write_all(text.as_bytes());
         });
         Ok(line.len())
     }

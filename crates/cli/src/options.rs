@@ -86,7 +86,7 @@ pub(crate) struct NodeOptions {
     #[arg(long, value_name = "FILE", value_parser = create_path_parser())]
     output: Option<PathBuf>,
 
-    /// The first height that the output must hold [default: 0, or the start of a file that this node wrote]
+    /// The first height that the output must hold [default: the chain's first, or the start of a file that this node wrote]
     #[arg(long, value_name = "HEIGHT")]
     pub(crate) from_height: Option<u64>,
 
@@ -234,8 +234,11 @@ impl NodeOptions {
 
     /// Checks the settings and reads the genesis file.
     pub(crate) fn create_node_config(&self) -> Result<NodeConfig> {
-        let output = self.create_output_config()?;
+        let mut output = self.create_output_config()?;
         let (genesis, data_directory) = self.load_genesis_and_directory()?;
+        if let Some(output) = &mut output {
+            output.from_height = crate::heights::parse_height("from-height", output.from_height)?;
+        }
         let defaults = NodeConfig::new(genesis, data_directory);
         Ok(NodeConfig {
             listen: self.listen.unwrap_or(defaults.listen),

@@ -70,7 +70,7 @@ impl ProgressReporter {
                 // A bar of length 0 is drawn full.
                 bar.set_length(progress.total_bytes.max(1));
                 bar.set_position(progress.total_bytes.saturating_sub(remaining_bytes));
-                bar.set_message(line);
+                bar.set_message(crate::heights::convert_text(&line));
             });
         } else if now >= self.next_log_time {
             self.next_log_time = now + LOG_INTERVAL;

@@ -1,4 +1,4 @@
-//! Writes the genesis file and a block stream of a test chain of either built-in ledger.
+//! Writes the genesis file and a block stream of a test chain of a built-in ledger.
 //!
 //! ```text
 //! cargo run --release -p cistern-ledger --example generate_chain -- \
@@ -23,6 +23,7 @@ use clap::{Parser, ValueEnum};
 
 #[derive(Clone, Copy, ValueEnum)]
 enum LedgerKind {
+    Standard,
     Reference,
     Rotating,
 }
@@ -51,10 +52,13 @@ struct Arguments {
     /// The time between blocks.
     #[arg(long, default_value_t = 5000)]
     block_interval_ms: u64,
+    /// The number of validators.
+    #[arg(long, default_value_t = ChainParameters::default().validator_count)]
+    validator_count: u16,
     /// The body bytes at which an epoch is sealed.
     #[arg(long, default_value_t = CodingParameters::default().epoch_bytes)]
     epoch_bytes: u64,
-    /// The number of blocks that each validator set of the rotating ledger certifies.
+    /// The number of blocks that each validator set of the standard or the rotating ledger certifies.
     #[arg(long, default_value = "100")]
     handover_interval: NonZeroU64,
     /// Give every block a certificate, not only the last one and those that need one.
@@ -127,11 +131,13 @@ fn main() -> anyhow::Result<()> {
         max_block_bytes: arguments.max_block_bytes,
         coding: CodingParameters { epoch_bytes: arguments.epoch_bytes, ..CodingParameters::default() },
         declarations: Declarations { certificates: Some(build_schedule(&arguments)?), ..Default::default() },
-        ..ChainParameters::default()
+        validator_count: arguments.validator_count,
     };
     match arguments.ledger {
-        LedgerKind::Reference => {
-            let mut builder = reference::ChainBuilder::new(&parameters)?;
+        LedgerKind::Standard | LedgerKind::Reference => {
+            let interval =
+                matches!(arguments.ledger, LedgerKind::Standard).then_some(arguments.handover_interval);
+            let mut builder = reference::ChainBuilder::with_handovers(&parameters, interval)?;
             write_chain(
                 &arguments,
                 builder.get_genesis_text().to_owned(),

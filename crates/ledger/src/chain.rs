@@ -38,7 +38,7 @@ impl ChainCursor {
         self.next_height = header.height + 1;
         self.parent_id = header.id;
         self.parent_timestamp_ms = Some(header.timestamp_ms);
-        if let Some(validators) = ledger.get_handover(header) {
+        if let Some(validators) = ledger.advance_validators(&self.validators, header) {
             self.validators = validators;
         }
     }
@@ -187,7 +187,7 @@ impl ChainVerifier {
     ) -> Result<(), ChainError> {
         check_link(&header, self.cursor.next_height, self.cursor.parent_id)?;
         let Header { height, timestamp_ms, .. } = header;
-        let block_interval_ms = ledger.get_block_interval_ms();
+        let block_interval_ms = ledger.get_min_block_interval_ms();
         if let Some(parent_timestamp_ms) = self.cursor.parent_timestamp_ms
             && timestamp_ms.checked_sub(parent_timestamp_ms).is_none_or(|gap_ms| gap_ms < block_interval_ms)
         {
@@ -198,6 +198,7 @@ impl ChainVerifier {
                 block_interval_ms,
             });
         }
+        ledger.verify_transition(&self.cursor.validators, &header)?;
         match certificate {
             Some(certificate) => {
                 let verified =

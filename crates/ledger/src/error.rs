@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use thiserror::Error;
 
-use crate::BlockId;
+use crate::{BlockId, ValidatorSetError};
 
 /// Bytes are not a well-formed header or record.
 #[derive(Clone, Debug, Error, PartialEq, Eq)]
@@ -23,7 +23,8 @@ pub enum FormatError {
 }
 
 impl FormatError {
-    pub(crate) fn check_body_length(height: u64, body_length: u64, max_block_bytes: u64) -> Result<(), Self> {
+    /// Fails if `body_length` exceeds `max_block_bytes`.
+    pub fn check_body_length(height: u64, body_length: u64, max_block_bytes: u64) -> Result<(), Self> {
         if body_length <= max_block_bytes {
             Ok(())
         } else {
@@ -46,6 +47,8 @@ pub enum QuorumError {
     UnknownValidator { validator_index: u16, validator_count: usize },
     #[error("invalid signature of validator {validator_index}")]
     InvalidSignature { validator_index: u16 },
+    #[error("the handover does not name a valid set: {0}")]
+    InvalidHandover(ValidatorSetError),
 }
 
 /// Headers do not extend the verified chain.
@@ -115,7 +118,8 @@ pub enum BodyError {
 }
 
 impl BodyError {
-    pub(crate) fn check_length(height: u64, length: usize, expected_length: u64) -> Result<(), Self> {
+    /// Fails unless `length` is `expected_length`.
+    pub fn check_length(height: u64, length: usize, expected_length: u64) -> Result<(), Self> {
         let length = length as u64;
         if length == expected_length {
             Ok(())

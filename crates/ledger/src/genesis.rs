@@ -9,6 +9,7 @@ use crate::{
     CertificateSchedule, ChainId, Declarations, Ledger, ManifestKeys, PinError, ValidatorSetError,
     reference::{self, ReferenceLedger},
     rotating::{self, RotatingLedger},
+    standard::{self, StandardLedger},
 };
 
 /// The `[coding]` table of a genesis file.
@@ -31,16 +32,30 @@ impl Default for CodingParameters {
     }
 }
 
+impl CodingParameters {
+    /// Returns the keys of the table with their values, each of which must be at least 1.
+    pub fn list_values(&self) -> [(&'static str, u64); 4] {
+        [
+            ("coding.epoch_bytes", self.epoch_bytes),
+            ("coding.symbol_count", self.symbol_count.into()),
+            ("coding.slice_count", self.slice_count.into()),
+            ("coding.min_saved_slices", self.min_saved_slices.into()),
+        ]
+    }
+}
+
 /// A genesis file is not valid.
 #[derive(Debug, Error)]
 #[expect(missing_docs, reason = "the messages document the variants")]
 pub enum GenesisError {
     #[error("{0}")]
     Syntax(toml::de::Error),
-    #[error("unknown ledger {name:?}; the built-in ledgers are \"reference\" and \"rotating\"")]
+    #[error("unknown ledger {name:?}; the built-in ledgers are \"standard\", \"reference\" and \"rotating\"")]
     UnknownLedger { name: String },
     #[error("{key} is 0; expected at least 1")]
     ZeroValue { key: &'static str },
+    #[error("max_validator_count is set, but only the standard ledger has that key")]
+    UnexpectedValidatorLimit,
     #[error("validators[{index}] is not 64 hexadecimal digits: {reason}")]
     InvalidHex { index: usize, reason: hex::FromHexError },
     #[error(transparent)]
@@ -53,7 +68,7 @@ pub enum GenesisError {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GenesisFile {
-    /// `"reference"` (the default) or `"rotating"`.
+    /// `"standard"`, `"reference"` (the default) or `"rotating"`.
     #[serde(default = "get_default_ledger")]
     pub ledger: String,
     /// A name that distinguishes networks with otherwise equal values.
@@ -64,6 +79,8 @@ pub struct GenesisFile {
     pub max_block_bytes: u32,
     /// The ed25519 public keys of the validators at height 0, in hexadecimal.
     pub validators: Vec<String>,
+    /// The most validators that a handover of the standard ledger may name. Default: 255, or the initial count if it is more.
+    pub max_validator_count: Option<u16>,
     /// A block that the chain must contain, as `HEIGHT:ID`.
     pub pin: Option<String>,
     /// See [`Declarations::trusting_period_s`].
@@ -89,19 +106,19 @@ impl GenesisFile {
 
     /// Validates the values and constructs the ledger.
     pub fn build_genesis(&self) -> Result<Genesis, GenesisError> {
-        let positive_values = [
-            ("block_interval_ms", self.block_interval_ms),
-            ("max_block_bytes", self.max_block_bytes.into()),
-            ("coding.epoch_bytes", self.coding.epoch_bytes),
-            ("coding.symbol_count", self.coding.symbol_count.into()),
-            ("coding.slice_count", self.coding.slice_count.into()),
-            ("coding.min_saved_slices", self.coding.min_saved_slices.into()),
-        ];
-        if let Some((key, _)) = positive_values.into_iter().find(|(_, value)| *value == 0) {
+        let values =
+            [("block_interval_ms", self.block_interval_ms), ("max_block_bytes", self.max_block_bytes.into())];
+        if let Some((key, _)) =
+            values.into_iter().chain(self.coding.list_values()).find(|(_, value)| *value == 0)
+        {
             return Err(GenesisError::ZeroValue { key });
         }
         let ledger: Arc<dyn Ledger> = match self.ledger.as_str() {
-            reference::LEDGER_NAME => Arc::new(ReferenceLedger::new(self)?),
+            standard::LEDGER_NAME => Arc::new(StandardLedger::new(self)?),
+            reference::LEDGER_NAME | rotating::LEDGER_NAME if self.max_validator_count.is_some() => {
+                return Err(GenesisError::UnexpectedValidatorLimit);
+            }
+            reference::LEDGER_NAME => Arc::new(ReferenceLedger::new(self, b"cistern/chain/v1", u16::MAX)?),
             rotating::LEDGER_NAME => Arc::new(RotatingLedger::new(self)?),
             _ => return Err(GenesisError::UnknownLedger { name: self.ledger.clone() }),
         };

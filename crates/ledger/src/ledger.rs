@@ -14,6 +14,16 @@ use crate::{
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ValidatorState(pub Bytes);
 
+/// A validator, as the status shows it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Validator {
+    /// The key in the ledger's encoding. It serializes in hexadecimal.
+    #[serde(with = "hex")]
+    pub public_key: Vec<u8>,
+    /// Its weight in a quorum.
+    pub voting_power: u64,
+}
+
 /// One validator's signature of a manifest digest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ValidatorSignature {
@@ -27,7 +37,8 @@ pub struct ValidatorSignature {
 ///
 /// The rules that all ledgers share (consecutive heights, parent links, timestamp spacing, where
 /// certificates are required) are enforced by [`ChainVerifier`](crate::ChainVerifier). Every method
-/// must be deterministic, and must not panic on any input bytes.
+/// must be deterministic, and must not panic on any input bytes. [`check_ledger`](crate::conformance::check_ledger)
+/// tests an implementation.
 ///
 /// The default range methods describe a flat body hash, whose only provable range is the whole body.
 /// A ledger with a tree hash overrides `get_split_alignment`, `get_proof_length`, `prove_ranges` and
@@ -36,8 +47,19 @@ pub trait Ledger: Debug + Send + Sync {
     /// Returns the id that separates this chain from all others.
     fn get_chain_id(&self) -> ChainId;
 
-    /// Returns the minimum difference between the timestamps of a block and its parent; at least 1.
+    /// Returns the expected difference between the timestamps of a block and its parent; at least 1.
     fn get_block_interval_ms(&self) -> u64;
+
+    /// Returns the least such difference, which may be 0. Default: the expected one. See [`get_readiness_interval_ms`].
+    fn get_min_block_interval_ms(&self) -> u64 {
+        self.get_block_interval_ms()
+    }
+
+    /// Returns the chain's own number of its first block, which only commands, logs and the HTTP API use. The heights of
+    /// this trait and of [`Declarations`] start at 0; see [`HeightOffset`](crate::HeightOffset).
+    fn get_first_height(&self) -> u64 {
+        0
+    }
 
     /// Returns the maximum body length.
     fn get_max_block_bytes(&self) -> u64;
@@ -59,8 +81,10 @@ pub trait Ledger: Debug + Send + Sync {
     /// [`get_max_block_bytes`](Self::get_max_block_bytes) is an error.
     ///
     /// Two accepted inputs with one id must have the same `body_length`, `timestamp_ms`, body hash and handover, since
-    /// a certificate proves only the id. A node stores a header before its body, and bans the senders of bodies of
+    /// a certificate proves only the id. Only the handover may be left to [`verify_transition`](Self::verify_transition).
+    /// A node stores a header before its body, and bans the senders of bodies of
     /// another length. [`ChainVerifier`](crate::ChainVerifier) tests the first two fields on the header at height 0.
+    /// If the chain's own header has no length, the compact header carries a proof of it, which this method verifies.
     fn expand_header(&self, height: u64, parent_id: BlockId, bytes: &[u8]) -> Result<Header, FormatError>;
 
     /// Parses the header and certificate at the start of a record, with the limits of
@@ -79,6 +103,26 @@ pub trait Ledger: Debug + Send + Sync {
     /// The outgoing set must certify such a header.
     fn get_handover(&self, _header: &Header) -> Option<ValidatorState> {
         None
+    }
+
+    /// Returns the state after `header`, if it differs from `validators`. Default: the handover.
+    ///
+    /// Every node keeps the certificate of each handover. A ledger whose set changes slightly in most blocks can avoid that:
+    /// other headers carry the changes, this method applies them, and `verify_transition` authenticates them. Certificates
+    /// must still verify against the state after the last handover, which this method may also be given.
+    fn advance_validators(&self, _validators: &ValidatorState, header: &Header) -> Option<ValidatorState> {
+        self.get_handover(header)
+    }
+
+    /// Checks the bytes of `header` that its id fixes only together with `validators`, the state before it. At most one
+    /// header with a given id may pass. Default: there are no such bytes.
+    fn verify_transition(&self, _validators: &ValidatorState, _header: &Header) -> Result<(), FormatError> {
+        Ok(())
+    }
+
+    /// Returns the members of `validators` in index order, for the status. Default: none.
+    fn list_validators(&self, _validators: &ValidatorState) -> Vec<Validator> {
+        Vec::new()
     }
 
     /// Checks that a quorum of `validators` made `header` final.
@@ -169,12 +213,14 @@ pub trait Ledger: Debug + Send + Sync {
     }
 }
 
-/// Checks that `range` is a provable range of the body of `header`.
-pub(crate) fn check_range(
-    header: &Header,
-    range: &Range<u64>,
-    alignment: Option<u64>,
-) -> Result<(), BodyError> {
+/// Returns the block interval from which a node derives its readiness and its timers: the least one, or half of the expected
+/// one if that is more. `ready` then holds while no 20 blocks take less than 20 such intervals.
+pub fn get_readiness_interval_ms(ledger: &dyn Ledger) -> u64 {
+    ledger.get_min_block_interval_ms().max(ledger.get_block_interval_ms() / 2).max(1)
+}
+
+/// Checks that `range` is a provable range of the body of `header`, for a ledger with the split `alignment`.
+pub fn check_range(header: &Header, range: &Range<u64>, alignment: Option<u64>) -> Result<(), BodyError> {
     let Header { height, body_length, .. } = *header;
     let is_split_point = |offset: u64| {
         offset == body_length

@@ -7,9 +7,11 @@
 mod batch;
 mod block;
 mod chain;
+pub mod conformance;
 mod declarations;
 mod error;
 mod genesis;
+mod height_offset;
 mod ledger;
 mod pin_link;
 mod proof;
@@ -17,6 +19,7 @@ mod quorum;
 mod ranges;
 pub mod reference;
 pub mod rotating;
+pub mod standard;
 mod stream;
 mod test_chain;
 
@@ -26,7 +29,10 @@ pub use chain::{CHECKPOINT_INTERVAL, ChainCursor, ChainVerifier, VerifiedCertifi
 pub use declarations::*;
 pub use error::{BodyError, ChainError, FormatError, QuorumError};
 pub use genesis::{CodingParameters, Genesis, GenesisError, GenesisFile};
-pub use ledger::{Ledger, ValidatorSignature, ValidatorState};
+pub use height_offset::{BelowFirstHeight, HeightOffset};
+pub use ledger::{
+    Ledger, Validator, ValidatorSignature, ValidatorState, check_range, get_readiness_interval_ms,
+};
 pub use pin_link::{MAX_PIN_LINK_HEADER_COUNT, encode_pin_link_start, get_pin_link_heights};
 pub use proof::{ProofError, encode_proof_prefix, encode_proof_start, verify_proof};
 pub use quorum::{ValidatorKey, ValidatorSetError};

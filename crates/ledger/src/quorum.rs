@@ -4,15 +4,20 @@
 //! certificate = u16 count | count × (u16 validator index | 64-byte signature)    indices ascending
 //! ```
 
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, PoisonError};
+
 use bytes::Bytes;
 use ed25519_dalek::{Signature, Signer, SigningKey, Verifier, VerifyingKey, ed25519::SignatureBytes};
 
 use crate::{
-    BlockId, Certificate, ChainId, FormatError, Header, Parsed, QuorumError, RecordPrefix, ValidatorSignature,
+    BlockId, Certificate, ChainId, FormatError, Header, Parsed, QuorumError, RecordPrefix, Validator,
+    ValidatorSignature, ValidatorState,
 };
 
 const BLOCK_DOMAIN: &[u8] = b"cistern/block/v1";
 const MANIFEST_DOMAIN: &[u8] = b"cistern/manifest/v1";
+pub(crate) const KEY_BYTES: usize = 32;
 const COUNT_BYTES: usize = 2;
 const ENTRY_BYTES: usize = 2 + Signature::BYTE_SIZE;
 
@@ -89,7 +94,7 @@ pub enum ValidatorSetError {
 #[derive(Clone, Debug)]
 pub(crate) struct ValidatorSet {
     chain_id: ChainId,
-    keys: Vec<VerifyingKey>,
+    keys: Vec<Arc<VerifyingKey>>,
 }
 
 impl ValidatorSet {
@@ -98,23 +103,41 @@ impl ValidatorSet {
         public_keys: &[[u8; 32]],
         limit: usize,
     ) -> Result<Self, ValidatorSetError> {
+        Self::with_cache(chain_id, public_keys, limit, &mut KeyCache::new())
+    }
+
+    fn with_cache(
+        chain_id: ChainId,
+        public_keys: &[[u8; 32]],
+        limit: usize,
+        cache: &mut KeyCache,
+    ) -> Result<Self, ValidatorSetError> {
         if !(1..=limit).contains(&public_keys.len()) {
             return Err(ValidatorSetError::InvalidCount { key_count: public_keys.len(), limit });
         }
-        let mut indices = std::collections::BTreeMap::new();
-        let parse_key = |(index, bytes)| {
-            if let Some(first_index) = indices.insert(bytes, index) {
+        let mut indices = BTreeMap::new();
+        let parse_key = |(index, bytes): (usize, &[u8; KEY_BYTES])| {
+            if let Some(first_index) = indices.insert(*bytes, index) {
                 return Err(ValidatorSetError::DuplicateKey { index, first_index });
+            }
+            if let Some(key) = cache.get(bytes) {
+                return Ok(key.clone());
             }
             // Anyone can forge signatures for a weak (small-order) key.
             let key = VerifyingKey::from_bytes(bytes).ok().filter(|key| !key.is_weak());
-            key.ok_or(ValidatorSetError::InvalidKey { index })
+            let key = Arc::new(key.ok_or(ValidatorSetError::InvalidKey { index })?);
+            cache.insert(*bytes, key.clone());
+            Ok(key)
         };
         Ok(Self { chain_id, keys: public_keys.iter().enumerate().map(parse_key).collect::<Result<_, _>>()? })
     }
 
     pub(crate) fn get_count(&self) -> usize {
         self.keys.len()
+    }
+
+    pub(crate) fn list_validators(&self) -> Vec<Validator> {
+        self.keys.iter().map(|key| describe_validator(key.as_bytes())).collect()
     }
 
     pub(crate) fn find_validator(&self, public_key: &[u8]) -> Option<u16> {
@@ -179,6 +202,52 @@ impl ValidatorSet {
             .and_then(|signature| key.verify(message, &signature))
             .map_err(|_| QuorumError::InvalidSignature { validator_index })
     }
+}
+
+type KeyCache = BTreeMap<[u8; KEY_BYTES], Arc<VerifyingKey>>;
+
+/// Parses validator states that are concatenated keys. Consecutive sets share most keys, so it caches their decompression.
+#[derive(Debug)]
+pub(crate) struct ValidatorSetParser {
+    chain_id: ChainId,
+    max_validator_count: usize,
+    cache: Mutex<KeyCache>,
+}
+
+impl ValidatorSetParser {
+    pub(crate) fn new(chain_id: ChainId, max_validator_count: usize) -> Self {
+        Self { chain_id, max_validator_count, cache: Mutex::default() }
+    }
+
+    pub(crate) fn parse_state(&self, validators: &ValidatorState) -> Result<ValidatorSet, QuorumError> {
+        let (public_keys, []) = validators.0.as_chunks() else {
+            return Err(QuorumError::MalformedValidatorState);
+        };
+        self.parse_keys(public_keys).map_err(|_| QuorumError::MalformedValidatorState)
+    }
+
+    pub(crate) fn check_handover(&self, validators: &ValidatorState) -> Result<(), QuorumError> {
+        self.parse_keys(validators.0.as_chunks().0).map(drop).map_err(QuorumError::InvalidHandover)
+    }
+
+    fn parse_keys(&self, public_keys: &[[u8; KEY_BYTES]]) -> Result<ValidatorSet, ValidatorSetError> {
+        let mut cache = self.cache.lock().unwrap_or_else(PoisonError::into_inner);
+        let set = ValidatorSet::with_cache(self.chain_id, public_keys, self.max_validator_count, &mut cache);
+        if cache.len() > 2 * self.max_validator_count {
+            // Only the cache refers to the keys of the sets that are not in use.
+            cache.retain(|_, key| Arc::strong_count(key) > 1);
+        }
+        set
+    }
+}
+
+fn describe_validator(public_key: &[u8; KEY_BYTES]) -> Validator {
+    Validator { public_key: public_key.to_vec(), voting_power: 1 }
+}
+
+/// Lists a state that is concatenated keys.
+pub(crate) fn list_validators(validators: &ValidatorState) -> Vec<Validator> {
+    validators.0.as_chunks().0.iter().map(describe_validator).collect()
 }
 
 fn read_signature_count(bytes: &[u8]) -> Option<usize> {

@@ -36,14 +36,13 @@ impl Default for ChainParameters {
 impl ChainParameters {
     /// Derives the keys of the validator set that is in force after `handover_count` handovers.
     pub(crate) fn derive_keys(&self, handover_count: u64) -> Vec<ValidatorKey> {
-        let derive_key = |index: u16| {
-            let material = [self.seed, handover_count, index.into()].map(u64::to_le_bytes);
-            ValidatorKey::from_secret(&blake3::derive_key(
-                "cistern test validator v1",
-                material.as_flattened(),
-            ))
-        };
-        (0..self.validator_count).map(derive_key).collect()
+        (0..self.validator_count).map(|index| self.derive_key(handover_count, index)).collect()
+    }
+
+    /// Derives the key that the validator at `index` has after it was replaced `replacement_count` times.
+    pub(crate) fn derive_key(&self, replacement_count: u64, index: u16) -> ValidatorKey {
+        let material = [self.seed, replacement_count, index.into()].map(u64::to_le_bytes);
+        ValidatorKey::from_secret(&blake3::derive_key("cistern test validator v1", material.as_flattened()))
     }
 
     pub(crate) fn build_genesis_file(&self, ledger_name: &str) -> GenesisFile {
@@ -53,6 +52,7 @@ impl ChainParameters {
             block_interval_ms: self.block_interval_ms,
             max_block_bytes: self.max_block_bytes,
             validators: self.derive_keys(0).iter().map(|key| hex::encode(key.get_public_key())).collect(),
+            max_validator_count: None,
             pin: self.declarations.pin.map(|pin| pin.to_string()),
             trusting_period_s: self.declarations.trusting_period_s,
             coding: self.coding,

@@ -57,6 +57,22 @@ fn verify_first_header(apply_suffix: fn(&mut Header, u64)) -> Result<(), ChainEr
 }
 
 #[test]
+fn conformance_suite_names_a_field_that_the_id_omits() {
+    let check_suffix = |apply_suffix| {
+        let [common::TestChain { ledger, mut records }, _] = common::build_chains(11, None);
+        records.iter_mut().for_each(|record| record.header.compact.push(0));
+        conformance::check_ledger(&SuffixLedger { inner: ledger, apply_suffix }, &records)
+            .unwrap_err()
+            .to_string()
+    };
+    assert_eq!(
+        check_suffix(|header, suffix| header.body_length += suffix),
+        "height 0: byte 44 of the compact header changes body_length, but not the block id"
+    );
+    assert!(check_suffix(|header, suffix| header.timestamp_ms += suffix).contains("changes timestamp_ms"));
+}
+
+#[test]
 fn ledger_is_refused_if_its_id_omits_a_field_and_no_peer_is_blamed() {
     assert_eq!(verify_first_header(|_, _| {}), Ok(()));
     let error = verify_first_header(|header, suffix| header.body_length += suffix).unwrap_err();

@@ -243,7 +243,7 @@ impl NodeConfig {
         let budget = self.get_memory_budget();
         Config {
             chain_id: self.genesis.ledger.get_chain_id(),
-            block_interval_ms: self.genesis.ledger.get_block_interval_ms(),
+            block_interval_ms: cistern_ledger::get_readiness_interval_ms(&*self.genesis.ledger),
             split_alignment: self.genesis.ledger.get_split_alignment(),
             coding: self.genesis.coding,
             peering: self.create_peering_config(secret_key, listen_address, limits),

@@ -376,6 +376,14 @@ impl Driver {
             downloaded_bytes: counters.get_downloaded_bytes(),
             uploaded_bytes: counters.get_uploaded_bytes(),
             listen_address: self.node.handle.get_listen_address(),
+            first_height: 0,
+            validators: self
+                .node
+                .handle
+                .genesis
+                .ledger
+                .list_validators(&self.node.store.get_cursor().validators),
+            storage_alarm: self.node.store.describe_cap_excess(),
         }
         .add_store_faults(&self.node.store)
     }

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use cistern_ledger::{Genesis, Header};
+use cistern_ledger::{Genesis, Header, HeightOffset, Validator};
 use cistern_protocol::coverage::{CoverageReport, CoverageSnapshot};
 use cistern_protocol::{DrainStatus, LocalError, Status, StreamId};
 use cistern_store::{PendingCalls, Store};
@@ -24,6 +24,7 @@ use crate::error::{NodeError, NodeStopped};
 use crate::executor::{ProofPrefix, SubmitError};
 use crate::handle::block_stream::BlockStream;
 use crate::handle::single_read::{ReadLimits, open_read};
+use crate::header_chain::HeaderChain;
 use crate::manifests::{ManifestProgress, ManifestSubmission, SubmitManifestError};
 use crate::output_config::OutputError;
 use crate::stream_request::{BodyInfo, StreamError, StreamRequest};
@@ -45,6 +46,15 @@ pub struct NodeStatus {
     pub uploaded_bytes: u64,
     /// The address that the node listens on, with the actual port.
     pub listen_address: SocketAddr,
+    /// The height of the first block: 0, and in the HTTP API the chain's own.
+    #[serde(default)]
+    pub first_height: u64,
+    /// The validators that certify the block after `header_height`. It is empty if the ledger does not list them.
+    #[serde(default)]
+    pub validators: Vec<Validator>,
+    /// Why this chain does not fit the storage cap.
+    #[serde(default)]
+    pub storage_alarm: Option<String>,
 }
 
 impl NodeStatus {
@@ -109,6 +119,7 @@ pub struct NodeHandle {
     pub(crate) genesis: Genesis,
     pub(crate) listen_address: SocketAddr,
     pub(crate) data_directory: PathBuf,
+    pub(crate) header_chain: HeaderChain,
     pub(crate) pending_calls: Arc<PendingCalls>,
     pub(crate) memory_limit_bytes: u64,
     pub(crate) read_limits: Arc<ReadLimits>,
@@ -122,6 +133,16 @@ impl NodeHandle {
     /// Returns the chain that the node follows.
     pub fn get_genesis(&self) -> &Genesis {
         &self.genesis
+    }
+
+    /// Returns the difference between the chain's own heights and those of this handle, which start at 0.
+    pub fn get_height_offset(&self) -> HeightOffset {
+        HeightOffset::from_ledger(&*self.genesis.ledger)
+    }
+
+    /// Returns the node's verified headers.
+    pub fn get_header_chain(&self) -> &HeaderChain {
+        &self.header_chain
     }
 
     /// Returns the address that the node listens on, with the actual port.

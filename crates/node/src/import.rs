@@ -97,6 +97,8 @@ pub struct ImportSummary {
     pub unscheduled_certificate_count: u64,
     /// The sealed epochs that the directory holds raw. The node prunes each once the network has saved it.
     pub raw_epoch_count: usize,
+    /// Why the chain does not fit the storage cap.
+    pub storage_alarm: Option<String>,
     /// The size of the directory.
     pub stored_bytes: u64,
 }
@@ -232,6 +234,7 @@ pub(crate) fn import_into_store<Description>(
         uncertified_heights: reader.get_uncertified_heights(),
         unscheduled_certificate_count: reader.get_unscheduled_count(),
         raw_epoch_count,
+        storage_alarm: store.describe_cap_excess(),
         stored_bytes: store.get_stored_bytes(),
     })
 }

@@ -21,6 +21,7 @@
 //! | `pending_copies` | Blocks that a mount has hidden |
 //! | `directory` | Opens a data directory |
 //! | `stream_request` | The requests and errors of block streams |
+//! | `header_chain` | Reads of the verified headers |
 //! | `error` | [`NodeError`] |
 //! | `fork` | Certified forks and halts |
 //! | `output_config` | The settings and errors of the output |
@@ -52,6 +53,7 @@ mod executor;
 mod first_hand;
 mod fork;
 mod handle;
+mod header_chain;
 mod hooks;
 mod import;
 mod machine_memory;
@@ -77,6 +79,7 @@ pub use executor::SubmitError;
 pub use fork::ForkError;
 pub use handle::block_stream::BlockStream;
 pub use handle::{NodeHandle, NodeStatus};
+pub use header_chain::HeaderChain;
 pub use hooks::NodeHooks;
 pub use machine_memory::MachineMemory;
 pub use node::Node;

@@ -151,6 +151,7 @@ fn create_components(mut config: NodeConfig, hooks: NodeHooks) -> Result<Compone
         genesis: config.genesis,
         listen_address,
         data_directory: config.data_directory,
+        header_chain: crate::header_chain::HeaderChain(Arc::downgrade(&store)),
         pending_calls: store.get_pending_calls().clone(),
         memory_limit_bytes: config.memory_limit_bytes,
         read_limits: Arc::new(ReadLimits::new(config.memory_limit_bytes)),

@@ -71,7 +71,7 @@ pub(crate) enum OutputFault {
     )]
     LateStart { from_height: u64, first_height: u64 },
     #[error(
-        "the file starts at height {first_height} and continues at {next_height}, not at from-height \
+        "the file starts at height {first_height} and continues at height {next_height}, not at from-height \
          {from_height}; it was left unchanged; lower from-height, or name another file"
     )]
     EarlyEnd { from_height: u64, first_height: u64, next_height: u64 },

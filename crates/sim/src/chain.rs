@@ -83,6 +83,8 @@ pub struct Chain {
     pub has_optional_certificates: bool,
     pub schedule: CertificateSchedule,
     pub certificate_bytes: u64,
+    /// The keys and the certificate that a handover adds to the header chain.
+    handover_bytes: u64,
     pub summaries: Vec<EpochSummary>,
     pub statements: SignedStatements,
     /// Each layout is computed at its first use.
@@ -99,13 +101,16 @@ impl Chain {
         };
         let chain_id = blocks.get_genesis().ledger.get_chain_id();
         let certificate =
-            ValidatorKey::certify_block(&blocks.get_validator_keys(), chain_id, Default::default());
+            ValidatorKey::certify_block(&blocks.get_validator_keys(0), chain_id, Default::default());
         let certificate_bytes = certificate.0.len() as u64 + CERTIFICATE_OVERHEAD_BYTES;
+        let handover_bytes =
+            certificate_bytes + blocks.get_genesis().ledger.get_initial_validators().0.len() as u64;
         let mut chain = Self {
             blocks,
             has_optional_certificates,
             schedule,
             certificate_bytes,
+            handover_bytes,
             summaries: Vec::new(),
             statements: Default::default(),
             epochs: Vec::new(),
@@ -179,7 +184,8 @@ impl Chain {
             + optional_heights.filter(|&height| self.has_optional_certificate(height)).count() as u64;
         let byte_count = BATCH_OVERHEAD_BYTES
             + header_count * COMPACT_HEADER_BYTES
-            + certificate_count * self.certificate_bytes;
+            + certificate_count * self.certificate_bytes
+            + self.blocks.count_handovers(heights) * self.handover_bytes;
         let fields = heights.end | u64::from(is_stripped) << 63;
         Payload::new(
             byte_count,

@@ -103,6 +103,9 @@ fn log_summary(summary: &ImportSummary) {
         format_bytes(summary.progress.processed_bytes),
         format_bytes(summary.stored_bytes),
     );
+    if let Some(alarm) = &summary.storage_alarm {
+        tracing::warn!("{alarm}");
+    }
     if summary.raw_epoch_count > 0 {
         tracing::info!(
             "{} epochs had raw blocks in the data directory, and stay raw until the running node finds them saved; \

@@ -30,13 +30,17 @@ pub(crate) struct InitOptions {
     #[arg(long, value_name = "NAME")]
     network: String,
 
-    /// The ledger implementation
-    #[arg(long, value_name = "NAME", default_value = "reference")]
+    /// The block format: `standard`, `reference` (its validators never change) or `rotating`
+    #[arg(long, value_name = "NAME", default_value = cistern_ledger::standard::LEDGER_NAME)]
     ledger: String,
 
     /// The number of validators. A certificate needs over two thirds of them
     #[arg(long, value_name = "COUNT", default_value_t = 4)]
     validator_count: u16,
+
+    /// The most validators that a handover of the standard ledger may name [default: 255, or --validator-count if it is more]
+    #[arg(long, value_name = "COUNT")]
+    max_validator_count: Option<u16>,
 
     /// The number of manifest keys. A manifest needs a majority of them; with 0, only validators can sign one
     #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u16).range(..=ManifestKeys::MAX_KEY_COUNT as i64))]
@@ -147,6 +151,7 @@ fn create_genesis_file(options: &InitOptions, keys: &[ValidatorKey]) -> Result<G
             epoch_bytes: options.epoch_bytes.map_or(defaults.epoch_bytes, |size| size.byte_count),
             ..defaults
         },
+        max_validator_count: options.max_validator_count,
         pin: None,
         trusting_period_s: None,
         certificates: Some(CertificateSchedule::from_interval(options.certificate_interval)?),

@@ -18,6 +18,11 @@ use std::io::{self, Write};
 
 use anyhow::{Context, Result};
 
+/// Writes `text` to standard output, with the chain's own heights.
+pub(crate) fn write_report(text: &str) -> Result<()> {
+    write_output(crate::heights::convert_text(text).as_bytes())
+}
+
 /// Writes `bytes` to standard output. Unlike `print!`, it returns an error if the reader has gone.
 pub(crate) fn write_output(bytes: &[u8]) -> Result<()> {
     let mut output = io::stdout().lock();

@@ -56,13 +56,16 @@ pub(crate) fn run_rebuild(
     if node.dry_run == Some(true) {
         bail!(UsageError("--dry-run applies only to `cistern node`; add --join rebuild there".to_owned()));
     }
+    let config = node.create_node_config()?;
+    let from_height = config.output.as_ref().and_then(|output| output.from_height);
+    let until_height = crate::heights::parse_height("until-height", until_height)?;
     let runner = NodeRunner {
         config: NodeConfig {
             until_height,
             is_full_rebuild: true,
             is_temporary: true,
             verifies_whole_output: true,
-            ..node.create_node_config()?
+            ..config
         },
         hooks,
         api_address: Some(node.api.unwrap_or(EPHEMERAL_API_ADDRESS)),
@@ -73,7 +76,7 @@ pub(crate) fn run_rebuild(
     // A consumer of the standard output passes its next height, which may follow the tip.
     let is_file =
         runner.config.output.as_ref().is_some_and(|output| output.target != OutputTarget::StandardOutput);
-    let min_height = node.from_height.and_then(|height| height.checked_sub((!is_file).into()));
+    let min_height = from_height.and_then(|height| height.checked_sub((!is_file).into()));
     let monitor =
         Monitor { seeds, min_height, ..Monitor::new(until_height, timeout_s.map(Duration::from_secs)) };
     let status = runner
@@ -119,7 +122,7 @@ async fn close_output(node: &NodeHandle, remaining_time: Option<Duration>) -> Re
 
 fn describe_progress(status: &Status) -> Progress {
     let mut detail = format!(
-        "{} peers, {} liars dropped, height {} of {}",
+        "{} peers, {} liars dropped, height {}, header height {}",
         status.peering.connected_peer_count,
         status.peering.banned_peer_count,
         format_height(status.delivered_height),
@@ -253,7 +256,10 @@ impl Monitor {
             causes.push(format!("the bodies of {} epochs are not verified", status.unverified_epoch_count));
         }
         if status.header_height < self.min_height {
-            causes.push(format!("--from-height is above the tip, {}", format_height(status.header_height)));
+            causes.push(format!(
+                "--from-height is above the tip, height {}",
+                format_height(status.header_height)
+            ));
         }
         if status.is_output_blocked {
             causes.push("the output waits for its consumer".to_owned());

@@ -68,6 +68,11 @@ fn format_status(node: &NodeStatus) -> String {
     rows.extend(status.coverage.coverage_alarm.clone().map(|alarm| ("coverage alarm", alarm)));
     rows.extend(status.local_error.clone().filter(|_| status.ready).map(|error| ("local error", error)));
     rows.extend(status.manifest_key_alarm.clone().map(|alarm| ("key alarm", alarm)));
+    rows.extend(node.storage_alarm.clone().map(|alarm| ("storage alarm", alarm)));
+    rows.extend(
+        (!node.validators.is_empty())
+            .then(|| ("validators", format!("{} (--json lists them)", node.validators.len()))),
+    );
     rows.extend(status.tail_alarm.clone().map(|alarm| ("tail alarm", alarm)));
     rows.extend(
         peering

@@ -8,7 +8,7 @@ use cistern_store::{IntegrityReport, Store};
 use indicatif::MultiProgress;
 
 use super::verify_archive::{ArchiveOptions, verify_archive};
-use super::write_output;
+use super::write_report;
 use crate::options::StoreSelection;
 
 #[derive(Debug, clap::Args)]
@@ -40,7 +40,7 @@ pub(crate) fn verify_data(options: VerifyOptions, progress_bars: &MultiProgress)
         let store = Store::open_read_only(directory, &genesis)?;
         (store.check_integrity()?, store.get_epoch_count())
     };
-    write_output(format_report(&report, epoch_count).as_bytes())?;
+    write_report(&format_report(&report, epoch_count))?;
     cistern_node::internal::check_not_halted(&Store::open_read_only(directory, &genesis)?)?;
     if options.drop_damaged && !report.damage.is_empty() {
         let store = Store::open(directory, &genesis)?;

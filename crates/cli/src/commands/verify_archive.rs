@@ -10,7 +10,7 @@ use cistern_protocol::SUBNET_CAP_CAUSE;
 use indicatif::MultiProgress;
 
 use super::import::create_input;
-use super::write_output;
+use super::write_report;
 use crate::options::NodeOptions;
 use crate::progress::{Progress, ProgressReporter};
 use crate::{Unavailable, UsageError};
@@ -67,7 +67,7 @@ pub(crate) fn verify_archive(
             detail,
         });
     })?;
-    write_output(describe_verdict(verdict, min_count)?.as_bytes())
+    write_report(&describe_verdict(verdict, min_count)?)
 }
 
 fn describe_verdict(verdict: ArchiveVerdict, min_count: u32) -> Result<String, Unavailable> {

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use cistern_ledger::verify_proof;
 
-use super::write_output;
+use super::{write_output, write_report};
 use crate::genesis::read_genesis;
 use crate::input::read_bytes;
 use crate::paths::create_path_parser;
@@ -47,7 +47,7 @@ pub(crate) fn verify_proof_file(options: &ProofOptions) -> Result<()> {
     let record =
         verify_proof(&*ledger, bytes.into()).with_context(|| format!("{name} is not a valid proof"))?;
     let (height, id) = (record.header.height, record.header.id);
-    if let Some(expected_height) = options.height {
+    if let Some(expected_height) = crate::heights::parse_height("height", options.height)? {
         ensure!(
             height == expected_height,
             "{name} proves height {height}; expected height {expected_height}"
@@ -56,5 +56,5 @@ pub(crate) fn verify_proof_file(options: &ProofOptions) -> Result<()> {
     if options.body {
         return write_output(&record.body);
     }
-    write_output(format!("valid: height {height}, block {id}, {} body bytes\n", record.body.len()).as_bytes())
+    write_report(&format!("valid: height {height}, block {id}, {} body bytes\n", record.body.len()))
 }

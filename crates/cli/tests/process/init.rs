@@ -29,6 +29,8 @@ fn writes_private_keys_and_a_genesis_that_a_node_accepts() {
     let node =
         RunningNode::start(workspace.create_node_command("node --genesis net/genesis.toml --data-dir data"));
     assert_eq!(node.get_status()["ready"], false);
+    assert_eq!(genesis["ledger"].as_str(), Some("standard"));
+    assert_eq!(node.get_status()["validators"][2]["public_key"].as_str(), validators[2].as_str());
 }
 
 #[test]

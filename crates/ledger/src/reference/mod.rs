@@ -14,11 +14,12 @@ use std::ops::Range;
 
 pub use builder::ChainBuilder;
 use bytes::Buf;
+use smallvec::SmallVec;
 
 use self::{node_hasher::hash_nodes, range_proof::Span};
 use crate::{
     BlockId, BodyError, Certificate, ChainId, CompactHeader, Declarations, FormatError, GenesisError,
-    GenesisFile, Header, LazyBytes, Ledger, LocatedRange, Parsed, QuorumError, RecordPrefix,
+    GenesisFile, Header, LazyBytes, Ledger, LocatedRange, Parsed, QuorumError, RecordPrefix, Validator,
     ValidatorSignature, ValidatorState,
     ledger::check_range,
     quorum::{self, ValidatorSet},
@@ -26,8 +27,8 @@ use crate::{
 
 /// The value of the `ledger` key that selects this ledger.
 pub const LEDGER_NAME: &str = "reference";
-const HEADER_BYTES: usize = 84;
-const COMPACT_BYTES: usize = 44;
+pub(crate) const HEADER_BYTES: usize = 84;
+pub(crate) const COMPACT_BYTES: usize = 44;
 /// The offset of `body_hash` in a compact header.
 const BODY_HASH_OFFSET: usize = 12;
 
@@ -42,27 +43,48 @@ pub(crate) struct ReferenceLedger {
 }
 
 impl ReferenceLedger {
-    pub(crate) fn new(file: &GenesisFile) -> Result<Self, GenesisError> {
+    /// `domain` is the prefix of the chain id.
+    pub(crate) fn new(
+        file: &GenesisFile,
+        domain: &[u8],
+        max_validator_count: u16,
+    ) -> Result<Self, GenesisError> {
         let public_keys = file.decode_validators()?;
-        let chain_id = file.compute_chain_id(b"cistern/chain/v1", &public_keys);
+        let chain_id = file.compute_chain_id(domain, &public_keys);
         Ok(Self {
             chain_id,
             block_interval_ms: file.block_interval_ms,
             max_block_bytes: file.max_block_bytes.into(),
-            validators: ValidatorSet::new(chain_id, &public_keys, u16::MAX.into())?,
+            validators: ValidatorSet::new(chain_id, &public_keys, max_validator_count.into())?,
             description: file.describe(&public_keys),
             declarations: file.build_declarations()?,
         })
     }
 }
 
-fn encode_header(height: u64, parent_id: BlockId, compact: &[u8]) -> [u8; HEADER_BYTES] {
-    let mut encoding = [0; HEADER_BYTES];
-    encoding[..8].copy_from_slice(&height.to_le_bytes());
-    encoding[8..20].copy_from_slice(&compact[..BODY_HASH_OFFSET]);
-    encoding[20..52].copy_from_slice(&parent_id.0);
-    encoding[52..].copy_from_slice(&compact[BODY_HASH_OFFSET..]);
+/// The standard ledger's `compact` has a suffix, which ends its header too.
+fn encode_header(height: u64, parent_id: BlockId, compact: &[u8]) -> SmallVec<[u8; 128]> {
+    let mut encoding = SmallVec::from_slice(&height.to_le_bytes());
+    encoding.extend_from_slice(&compact[..BODY_HASH_OFFSET]);
+    encoding.extend_from_slice(&parent_id.0);
+    encoding.extend_from_slice(&compact[BODY_HASH_OFFSET..]);
     encoding
+}
+
+/// Returns the height, the parent id and the compact form of a header.
+pub(crate) fn split_header(encoding: &[u8; HEADER_BYTES]) -> (u64, BlockId, CompactHeader) {
+    let parent_id = BlockId(encoding[20..52].try_into().expect("the range has 32 bytes"));
+    let mut compact = CompactHeader::from_slice(&encoding[8..20]);
+    compact.extend_from_slice(&encoding[52..]);
+    ((&encoding[..8]).get_u64_le(), parent_id, compact)
+}
+
+/// Parses a whole compact header without applying any limit.
+pub(crate) fn decode_compact(height: u64, parent_id: BlockId, compact: &[u8]) -> Header {
+    let mut fields = compact;
+    let (timestamp_ms, body_length) = (fields.get_u64_le(), fields.get_u32_le().into());
+    let id = BlockId(blake3::hash(&encode_header(height, parent_id, compact)).into());
+    Header { height, timestamp_ms, body_length, id, parent_id, compact: CompactHeader::from_slice(compact) }
 }
 
 /// Creates a header from its fields, without applying any limit.
@@ -77,13 +99,11 @@ pub fn build_header(
     compact[..8].copy_from_slice(&timestamp_ms.to_le_bytes());
     compact[8..BODY_HASH_OFFSET].copy_from_slice(&body_length.to_le_bytes());
     compact[BODY_HASH_OFFSET..].copy_from_slice(body_hash);
-    let id = BlockId(blake3::hash(&encode_header(height, parent_id, &compact)).into());
-    let compact = CompactHeader::from_slice(&compact);
-    Header { height, timestamp_ms, body_length: body_length.into(), id, parent_id, compact }
+    decode_compact(height, parent_id, &compact)
 }
 
 fn check_body_hash(header: &Header, body_hash: [u8; 32]) -> Result<(), BodyError> {
-    if body_hash == header.compact[BODY_HASH_OFFSET..] {
+    if body_hash == header.compact[BODY_HASH_OFFSET..COMPACT_BYTES] {
         Ok(())
     } else {
         Err(BodyError::HashMismatch { height: header.height })
@@ -130,21 +150,17 @@ impl Ledger for ReferenceLedger {
     }
 
     fn expand_header(&self, height: u64, parent_id: BlockId, bytes: &[u8]) -> Result<Header, FormatError> {
-        let mut fields = bytes.get(..COMPACT_BYTES).ok_or(FormatError::TruncatedHeader { height })?;
-        let (timestamp_ms, body_length) = (fields.get_u64_le(), fields.get_u32_le());
-        FormatError::check_body_length(height, body_length.into(), self.max_block_bytes)?;
-        let body_hash = fields.try_into().expect("32 bytes follow body_length");
-        Ok(build_header(height, parent_id, timestamp_ms, body_length, body_hash))
+        let compact = bytes.get(..COMPACT_BYTES).ok_or(FormatError::TruncatedHeader { height })?;
+        let header = decode_compact(height, parent_id, compact);
+        FormatError::check_body_length(height, header.body_length, self.max_block_bytes)?;
+        Ok(header)
     }
 
     fn parse_record_prefix(&self, bytes: &[u8]) -> Result<Parsed<RecordPrefix>, FormatError> {
         let Some(encoding) = bytes.first_chunk::<HEADER_BYTES>() else {
             return Ok(Parsed::Incomplete { min_length: HEADER_BYTES + quorum::get_certificate_length(0) });
         };
-        let height = (&encoding[..8]).get_u64_le();
-        let parent_id = BlockId(encoding[20..52].try_into().expect("the range has 32 bytes"));
-        let mut compact = CompactHeader::from_slice(&encoding[8..20]);
-        compact.extend_from_slice(&encoding[52..]);
+        let (height, parent_id, compact) = split_header(encoding);
         let header = self.expand_header(height, parent_id, &compact)?;
         quorum::parse_certificate(header, bytes, HEADER_BYTES, self.validators.get_count())
     }
@@ -152,6 +168,10 @@ impl Ledger for ReferenceLedger {
     fn write_record_prefix(&self, header: &Header, certificate: Option<&Certificate>, output: &mut Vec<u8>) {
         output.extend_from_slice(&encode_header(header.height, header.parent_id, &header.compact));
         quorum::write_certificate(certificate, output);
+    }
+
+    fn list_validators(&self, _validators: &ValidatorState) -> Vec<Validator> {
+        self.validators.list_validators()
     }
 
     fn verify_certificate(

@@ -19,15 +19,15 @@ use sha2::{Digest, Sha256};
 
 use crate::{
     BlockId, BodyError, Certificate, ChainId, CompactHeader, Declarations, FormatError, GenesisError,
-    GenesisFile, Header, Ledger, Parsed, QuorumError, RecordPrefix, ValidatorSignature, ValidatorState,
-    quorum::{self, ValidatorSet},
+    GenesisFile, Header, Ledger, Parsed, QuorumError, RecordPrefix, Validator, ValidatorSignature,
+    ValidatorState,
+    quorum::{self, KEY_BYTES, ValidatorSet, ValidatorSetParser},
 };
 
 /// The value of the `ledger` key that selects this ledger.
 pub const LEDGER_NAME: &str = "rotating";
 const MAX_VALIDATOR_COUNT: usize = u8::MAX as usize;
 const HASH_BYTES: usize = 32;
-const KEY_BYTES: usize = 32;
 /// The length of `parent_id` and `height`.
 const LINK_BYTES: usize = 40;
 /// The length of a compact header up to and including `key_count`.
@@ -39,6 +39,7 @@ pub(crate) struct RotatingLedger {
     block_interval_ms: u64,
     max_block_bytes: u64,
     initial_validators: ValidatorState,
+    parser: ValidatorSetParser,
     description: Vec<(String, String)>,
     declarations: Declarations,
 }
@@ -53,17 +54,10 @@ impl RotatingLedger {
             block_interval_ms: file.block_interval_ms,
             max_block_bytes: file.max_block_bytes.into(),
             initial_validators: ValidatorState(public_keys.concat().into()),
+            parser: ValidatorSetParser::new(chain_id, MAX_VALIDATOR_COUNT),
             description: file.describe(&public_keys),
             declarations: file.build_declarations()?,
         })
-    }
-
-    fn parse_validators(&self, validators: &ValidatorState) -> Result<ValidatorSet, QuorumError> {
-        let (public_keys, []) = validators.0.as_chunks() else {
-            return Err(QuorumError::MalformedValidatorState);
-        };
-        ValidatorSet::new(self.chain_id, public_keys, MAX_VALIDATOR_COUNT)
-            .map_err(|_| QuorumError::MalformedValidatorState)
     }
 }
 
@@ -162,13 +156,17 @@ impl Ledger for RotatingLedger {
         (!next_keys.is_empty()).then(|| ValidatorState(Bytes::copy_from_slice(next_keys)))
     }
 
+    fn list_validators(&self, validators: &ValidatorState) -> Vec<Validator> {
+        quorum::list_validators(validators)
+    }
+
     fn verify_certificate(
         &self,
         validators: &ValidatorState,
         header: &Header,
         certificate: &Certificate,
     ) -> Result<(), QuorumError> {
-        self.parse_validators(validators)?.verify_certificate(header.id, certificate)
+        self.parser.parse_state(validators)?.verify_certificate(header.id, certificate)
     }
 
     fn verify_body(&self, header: &Header, body: &[u8]) -> Result<(), BodyError> {
@@ -181,11 +179,11 @@ impl Ledger for RotatingLedger {
     }
 
     fn find_validator(&self, validators: &ValidatorState, public_key: &[u8]) -> Option<u16> {
-        self.parse_validators(validators).ok()?.find_validator(public_key)
+        self.parser.parse_state(validators).ok()?.find_validator(public_key)
     }
 
     fn is_quorum(&self, validators: &ValidatorState, validator_indices: &[u16]) -> bool {
-        self.parse_validators(validators).is_ok_and(|set| set.is_quorum(validator_indices))
+        self.parser.parse_state(validators).is_ok_and(|set| set.is_quorum(validator_indices))
     }
 
     fn verify_manifest_signature(
@@ -194,6 +192,6 @@ impl Ledger for RotatingLedger {
         digest: &[u8; 32],
         signature: &ValidatorSignature,
     ) -> Result<(), QuorumError> {
-        self.parse_validators(validators)?.verify_manifest_signature(digest, signature)
+        self.parser.parse_state(validators)?.verify_manifest_signature(digest, signature)
     }
 }

@@ -13,7 +13,8 @@ pub(super) async fn get_header(
     State(node): State<NodeHandle>,
     height: Result<Path<u64>, PathRejection>,
 ) -> Result<Json<Value>, ApiError> {
-    let header = convert_error(&node, node.read_header(height?.0).await).await?;
+    let height = super::heights::parse_height(&node, height?.0)?;
+    let header = convert_error(&node, node.read_header(height).await).await?;
     Ok(Json(json!({
         "height": header.height,
         "id": header.id.to_string(),

@@ -54,7 +54,8 @@ pub(super) async fn submit_manifest(
     let body = limits.body_receiver.receive_body(&connection, body, BODY_LIMIT).await?;
     let _guards = (connection.create_guard(), limits.manifest_lock.lock().await);
     let bytes = body.into_bytes().await?;
-    let Json(submission) =
+    let Json(mut submission) =
         Json::<ManifestSubmission>::from_request(Request::from_parts(head, bytes.into()), &()).await?;
+    submission.validator_height = super::heights::parse_height(&node, submission.validator_height)?;
     Ok(Json(json!({ "certified": node.submit_manifest(submission).await? })))
 }

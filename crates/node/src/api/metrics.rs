@@ -3,6 +3,7 @@
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
+use cistern_ledger::HeightOffset;
 use prometheus_client::encoding::{EncodeGaugeValue, EncodeMetric, MetricEncoder};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
@@ -16,8 +17,11 @@ const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; cha
 
 pub(super) async fn get_metrics(State(node): State<NodeHandle>) -> Result<impl IntoResponse, ApiError> {
     let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &create_registry(&node.get_status().await?))
-        .expect("writing to a String cannot fail");
+    prometheus_client::encoding::text::encode(
+        &mut text,
+        &create_registry(&node.get_status().await?, node.get_height_offset()),
+    )
+    .expect("writing to a String cannot fail");
     Ok(([(CONTENT_TYPE, OPENMETRICS_TYPE)], text))
 }
 
@@ -36,7 +40,7 @@ impl<Value: EncodeGaugeValue> EncodeMetric for OptionalGauge<Value> {
 }
 
 #[rustfmt::skip]
-fn create_registry(node: &NodeStatus) -> Registry {
+fn create_registry(node: &NodeStatus, offset: HeightOffset) -> Registry {
     let status = &node.protocol;
     let peering = &status.peering;
     let coverage = &status.coverage;
@@ -61,6 +65,7 @@ fn create_registry(node: &NodeStatus) -> Registry {
         ("sealed_bytes", "Body bytes in sealed epochs", Some(status.sealed_bytes)),
         ("remaining_bytes", "Body bytes in sealed epochs that are still to fetch", Some(status.remaining_bytes)),
         ("stored_bytes", "The size of the data directory", Some(node.stored_bytes)),
+        ("storage_alarm", "1 if the chain does not fit the storage cap", Some(node.storage_alarm.is_some().into())),
         ("connected_peers", "Peers whose handshake is complete", Some(peering.connected_peer_count as u64)),
         ("outbound_peers", "Connected peers that this node dialed", Some(peering.outbound_peer_count as u64)),
         ("banned_peers", "Peers that are refused for a proven lie", Some(peering.banned_peer_count as u64)),
@@ -76,6 +81,7 @@ fn create_registry(node: &NodeStatus) -> Registry {
     let mut registry = Registry::with_prefix("cistern");
     registry.register("build", "The release that the node runs", Info::new([("version", env!("CARGO_PKG_VERSION"))]));
     for (name, help, value) in gauges {
+        let value = value.map(|value| if name.ends_with("_height") { offset.to_chain_height(value) } else { value });
         registry.register(name, help, OptionalGauge(value));
     }
     registry.register("coverage_margin_slices", "live_slices minus the required slices", OptionalGauge(coverage.coverage_margin));

@@ -8,6 +8,7 @@ mod drain;
 mod error;
 mod guard;
 mod headers;
+mod heights;
 mod manifests;
 mod metrics;
 mod proof;
@@ -78,9 +79,15 @@ pub async fn serve_api(listener: TcpListener, node: NodeHandle, config: ApiConfi
         AllowedHosts { bound_ip: listener.local_addr()?.ip(), names: config.allowed_host_names };
     let memory_limit_bytes = node.memory_limit_bytes;
     let router = create_router(node.clone(), config.max_request_bytes)
+        .layer(middleware::map_response_with_state(node.get_height_offset(), heights::convert_response))
         .layer(middleware::from_fn_with_state(Arc::new(allowed_hosts), guard::refuse_other_sites));
     let server = connections::serve_connections(listener, router, memory_limit_bytes);
     Ok(tokio::join!(server, node.record_first_readiness()).0)
+}
+
+/// Serves another interface to `node` until the future is dropped, with the API's limits on connections and on headers.
+pub async fn serve_router(listener: TcpListener, node: &NodeHandle, router: Router) -> Infallible {
+    connections::serve_connections(listener, router, node.memory_limit_bytes).await
 }
 
 fn create_router(node: NodeHandle, max_request_bytes: u64) -> Router {

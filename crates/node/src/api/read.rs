@@ -18,6 +18,7 @@ use tokio::time::sleep;
 
 use super::connections::{Connection, ConnectionGuard};
 use super::error::{ApiError, check_range_order};
+use super::heights::parse_height;
 use crate::handle::NodeHandle;
 use crate::handle::single_read::{LoadedRecord, STREAM_STALL_TIME};
 use crate::stream_request::StreamError;
@@ -76,7 +77,7 @@ impl FromRequestParts<NodeHandle> for RecordRequest {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, node: &NodeHandle) -> Result<Self, ApiError> {
-        let Path(height) = Path::from_request_parts(parts, node).await?;
+        let height = parse_height(node, Path::from_request_parts(parts, node).await?.0)?;
         let connection: Connection = parts.extensions.get().cloned().expect("serve_connection adds it");
         let guard = connection.create_reader_guard()?;
         let record = convert_error(node, LoadedRecord::load(node.clone(), height).await).await?;
@@ -127,6 +128,8 @@ pub(super) async fn stream_blocks(
 ) -> Result<impl IntoResponse, ApiError> {
     let Query(StreamQuery { from, until, follow }) = query?;
     check_range_order(from, until)?;
+    let (from, until) =
+        (parse_height(&node, from)?, until.map(|until| parse_height(&node, until)).transpose()?);
     if version < Version::HTTP_11 {
         let cause = "a block stream needs HTTP/1.1, since an aborted HTTP/1.0 response looks complete";
         return Err(ApiError::new(StatusCode::HTTP_VERSION_NOT_SUPPORTED, cause));

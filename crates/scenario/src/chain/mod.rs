@@ -19,8 +19,8 @@ use bytesize::ByteSize;
 use cistern_code::{EpochSealer, EpochSummary};
 use cistern_ledger::reference::ChainBuilder;
 use cistern_ledger::{
-    CHECKPOINT_INTERVAL, Certificate, CertificateSchedule, ChainCursor, ChainParameters, ChainVerifier,
-    Declarations, Genesis, Header, ScheduleRange, ValidatorKey, VerifiedBody, VerifiedHeaders,
+    Certificate, CertificateSchedule, ChainCursor, ChainParameters, ChainVerifier, Declarations, Genesis,
+    Header, ScheduleRange, ValidatorKey, VerifiedBody, VerifiedHeaders,
 };
 pub use encoding::{EpochEncoder, encode_streamed};
 use parking_lot::RwLock;
@@ -112,7 +112,7 @@ impl TrueChain {
         cache_path: Option<&Path>,
     ) -> Result<Self> {
         let mut parameters = build_parameters(seed, spec)?;
-        let builder = ChainBuilder::new(&parameters)?;
+        let builder = ChainBuilder::with_handovers(&parameters, spec.handover_interval)?;
         let genesis = builder.get_genesis().clone();
         let (body_lengths, history_block_count) =
             sample_body_lengths(seed, spec, genesis.coding.epoch_bytes)?;
@@ -154,7 +154,7 @@ impl TrueChain {
         }
         // The schedule is not part of the chain id, so the blocks stay valid.
         parameters.declarations.certificates = Some(state.build_schedule()?);
-        let builder = ChainBuilder::new(&parameters)?;
+        let builder = ChainBuilder::with_handovers(&parameters, spec.handover_interval)?;
         let state = RwLock::new(state);
         Ok(Self {
             seed,
@@ -193,9 +193,16 @@ impl TrueChain {
         self.spec.manifests
     }
 
-    /// Returns the validators' keys in index order.
-    pub fn get_validator_keys(&self) -> Vec<ValidatorKey> {
-        self.state.read().builder.get_keys().to_vec()
+    /// Returns the keys of the validators that certify `height`, in index order.
+    pub fn get_validator_keys(&self, height: u64) -> Vec<ValidatorKey> {
+        self.state.read().builder.derive_keys(height)
+    }
+
+    /// Returns the number of handovers among `heights`.
+    pub fn count_handovers(&self, heights: &Range<u64>) -> u64 {
+        self.spec
+            .handover_interval
+            .map_or(0, |interval| (heights.end / interval).saturating_sub(heights.start / interval))
     }
 
     /// Returns the generator of the bodies.
@@ -308,7 +315,7 @@ impl ChainState {
             || self
                 .certificate_interval
                 .map_or(is_interval_end || sealed_epoch.is_some(), |interval| header.height % interval == 0)
-            || header.height.is_multiple_of(CHECKPOINT_INTERVAL);
+            || self.builder.requires_certificate(header.height);
         let certificate = is_certified.then(|| self.builder.certify_header(&header));
         self.blocks.push(TrueBlock { header, certificate });
     }

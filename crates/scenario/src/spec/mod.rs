@@ -117,6 +117,8 @@ pub struct LedgerSpec {
     pub min_saved_slices: Option<u32>,
     /// The number of validators, of which the smallest quorum signs each certificate. Default: 4.
     pub validator_count: Option<u16>,
+    /// Selects the standard ledger, in which one validator is replaced after each this many blocks. Default: the reference ledger.
+    pub handover_interval: Option<std::num::NonZeroU64>,
     /// The multiples of this have a certificate, as do the tip and all live blocks. Default: 32 blocks of each epoch.
     pub certificate_interval: Option<std::num::NonZeroU64>,
     /// Whether validators sign manifests.

@@ -9,6 +9,7 @@ mod drafts;
 mod droplets;
 mod epoch_ids;
 mod faults;
+mod footprint;
 mod fork_evidence;
 mod hidden;
 mod key_manifests;

@@ -109,7 +109,7 @@ impl<'a> Session<'a> {
         let (network, seed) = (self.network, self.scenario.seed);
         scope.spawn(move || produce_blocks(&network.chain, get_unix_ms(), stop));
         if self.scenario.ledger.manifests {
-            scope.spawn(move || sign_live_epochs(network, &network.chain.get_validator_keys(), seed, stop));
+            scope.spawn(move || sign_live_epochs(network, |_| true, seed, stop));
         }
         for submitter_index in 0..SUBMITTER_COUNT {
             scope.spawn(move || submit_blocks(network, seed, submitter_index, stop));

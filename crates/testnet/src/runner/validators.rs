@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use cistern_code::{BufferPool, EpochSummary, Manifest, VerifiedManifest, check_manifest_size};
-use cistern_ledger::ValidatorKey;
+use cistern_ledger::{ValidatorKey, ValidatorState};
 use cistern_node::manifests::ManifestSubmission;
 use cistern_scenario::chain::{EpochEncoder, TrueChain};
 use cistern_scenario::random::derive_rng;
@@ -28,15 +28,17 @@ pub fn certify_epoch(
     let slice_hashes = encoder.compute_slice_hashes(genesis, epoch)?;
     let mut manifest = Manifest { validator_height: epoch.last_height, slice_hashes, signatures: Vec::new() };
     let digest = manifest.compute_commitment().compute_digest(genesis, epoch)?;
+    let keys = chain.get_validator_keys(epoch.last_height);
+    let validators = ValidatorState(keys.iter().flat_map(ValidatorKey::get_public_key).collect());
     let sign =
         |(index, key): (u16, ValidatorKey)| key.sign_manifest(genesis.ledger.get_chain_id(), index, &digest);
-    manifest.signatures = (0..).zip(chain.get_validator_keys()).map(sign).collect();
-    Ok(VerifiedManifest::verify(genesis, *epoch, &genesis.ledger.get_initial_validators(), manifest)?)
+    manifest.signatures = (0..).zip(keys).map(sign).collect();
+    Ok(VerifiedManifest::verify(genesis, *epoch, &validators, manifest)?)
 }
 
-/// Signs each epoch after history once it is sealed, until `stop` is set. Each of `keys` hands its signature to
-/// a random honest node, so a quorum forms only through gossip.
-pub fn sign_live_epochs(network: &Network, keys: &[ValidatorKey], seed: u64, stop: &StopFlag) {
+/// Signs each epoch after history once it is sealed, until `stop` is set. Each validator whose index `is_assigned`
+/// hands its signature to a random honest node, so a quorum forms only through gossip.
+pub fn sign_live_epochs(network: &Network, is_assigned: impl Fn(usize) -> bool, seed: u64, stop: &StopFlag) {
     let (chain, client, pool) = (&network.chain, ApiClient::new(), BufferPool::new());
     let mut rng = derive_rng(seed, "validators", 0);
     let history_block_count = chain.get_history_block_count();
@@ -50,7 +52,8 @@ pub fn sign_live_epochs(network: &Network, keys: &[ValidatorKey], seed: u64, sto
                 .and_then(|encoder| encoder.compute_slice_hashes(genesis, &epoch))
                 .expect("the bodies of the true chain match its headers");
             let sign = |key| ManifestSubmission::sign(genesis, &epoch, slice_hashes.clone(), 0, &[key]);
-            unsent.extend(keys.iter().cloned().map(sign));
+            let keys = chain.get_validator_keys(epoch.last_height).into_iter().enumerate();
+            unsent.extend(keys.filter(|(index, _)| is_assigned(*index)).map(|(_, key)| sign(key)));
             next_epoch += 1;
         }
         // A node refuses a manifest until it has sealed the epoch.

@@ -110,6 +110,7 @@ function listWarnings(status) {
     status.coverage_alarm && `Low coverage: ${status.coverage_alarm}.`,
     status.connected_peer_count === 0 && `No peer is connected. ${status.last_seed_error ?? "See --peer."}`,
     status.manifest_key_alarm && `False manifest: ${status.manifest_key_alarm}.`,
+    status.storage_alarm && `Storage: ${status.storage_alarm}.`,
     status.tail_alarm && `Growing tail: ${status.tail_alarm}.`,
     status.is_dialable === false &&
       "Peers cannot dial this node, so its slice does not count as saved. Forward the port, or set --advertise.",
@@ -164,6 +165,7 @@ function renderProgress(status) {
     "Header height": formatCount(status.header_height),
     "Delivered height": formatCount(status.delivered_height),
     "Saved height": formatCount(status.saved_height),
+    Validators: formatCount(status.validators.length || null),
     "Every body verified here": status.history_verified ? "yes" : status.history_verification === "manifests" ? "no: slice verified against manifests" : "no",
   });
 }

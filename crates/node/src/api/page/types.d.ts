@@ -16,6 +16,8 @@ export interface Status {
   slice_epoch_count: number;
   unsaved_epoch_count: number;
   manifest_key_alarm: string | null;
+  validators: { public_key: string; voting_power: number }[];
+  storage_alarm: string | null;
   tail_alarm: string | null;
   audit_count: number;
   live_slice_count: number | null;

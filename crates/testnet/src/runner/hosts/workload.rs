@@ -64,10 +64,8 @@ pub fn submit_assigned_blocks(network: &Network, seed: u64, share: HostShare, st
 
 /// Signs live epochs as this machine's validators. They are distributed over the machines in rotation.
 pub fn sign_assigned_manifests(network: &Network, seed: u64, share: HostShare, stop: &StopFlag) {
-    let keys = network.chain.get_validator_keys().into_iter().skip(share.index).step_by(share.host_count);
-    let keys = Vec::from_iter(keys);
-    if !keys.is_empty() {
-        sign_live_epochs(network, &keys, seed, stop);
+    if share.index < network.chain.get_validator_keys(0).len() {
+        sign_live_epochs(network, |index| index % share.host_count == share.index, seed, stop);
     }
 }
 
