@@ -20,8 +20,9 @@ The node that leaves knows what it holds, so it decides. All options below were 
 Two nodes cannot both drain to each other. A counts B only on a connection whose hello lacks the flag, and B closes all of those before it
 starts its own drain. For B to count A too, each would have had to start first.
 
-The limit of 8 raw epochs now ends with the first audit: an offered epoch that the audit has not found saved is fetched, whatever is claimed. The
-cost is that a node whose audit fails beside a raw holder stores saved epochs until it gets their proofs, down to its disk reserve.
+The limit of 8 raw epochs ends for an offered epoch that audits find unsaved: too few holders claim it, or three audits in a row, over at least three
+minutes, verify too few. Both also raise the coverage alarm. A network in which that lasts is one that cannot prove an epoch saved, so its followers
+keep new epochs raw too. The node challenges each epoch that it fetches, and prunes it with the first proof.
 
 A joiner still waits for the epochs that most of its connected holders keep raw. That is a convenience, and no promise.
 
@@ -40,7 +41,7 @@ A model tester found three defects in that version:
 | --- | --- | --- | --- |
 | A successor sent back unsynced bodies. | It returned none of 40 blocks after a power loss at exit 0 (`drain_survives_power_loss`). | It syncs before it serves a leaving peer. A clean store writes nothing for that. | All 40 |
 | A failed dial removed a voter. | With three of four peers down, the fourth ended a drain (`drain_during_outage`). | Every known peer stays in the total. | Exit 3 until they return |
-| One inconclusive audit ended the limit of 8 epochs. | With 3 of 8 holders busy and 6 required, a node stored 40 saved epochs in 60 simulated seconds. | Open. Requiring a verdict or a persistent shortfall was tried. | At most 8 beside busy holders, but still 41 beside silent ones |
+| One inconclusive audit ended the limit of 8 epochs. | With 3 of 8 holders busy and 6 required, a node stored 40 saved epochs in 60 simulated seconds. | It takes a verdict or a persistent shortfall. That alone left 41 beside silent holders: as suspects, they were also missing from the count of all known peers. | 8 beside either kind |
 
 A third of busy or silent holders among 13 or 31 caused no fetch.
 

@@ -20,7 +20,9 @@ use crate::peers::Peering;
 use crate::state::fetcher::Fetcher;
 use crate::state::holders::has_too_few_claims;
 use crate::state::node::NodeState;
-use crate::sync::raw_budget::{MAX_RETAINED_EPOCH_COUNT, has_lost_holders, has_too_few_holders};
+use crate::sync::raw_budget::{
+    MAX_RETAINED_EPOCH_COUNT, has_lost_holders, has_too_few_holders, is_unsavable,
+};
 
 /// This many are drawn uniformly, which false offers cannot bias. The others are those with the fewest offers.
 const UNIFORM_EPOCH_COUNT: usize = MAX_RETAINED_EPOCH_COUNT / 2;
@@ -151,14 +153,7 @@ impl Retention {
             self.clear_selection();
         } else {
             let offers = collect_offers(fetcher, |peer| !peer.info.is_introduced, |peer| !peer.is_suspect());
-            self.select_unsaved_epochs(
-                node,
-                peering,
-                fetcher,
-                &offers,
-                &unproven_epochs,
-                audited_epoch_count,
-            );
+            self.select_unsaved_epochs(node, peering, fetcher, &offers, &unproven_epochs);
             self.select_within_budget(node, peering, fetcher, &offers, unproven_epochs, audited_epoch_count);
         }
         self.unsaved_epochs.extend(self.restored_epochs.iter().cloned());
@@ -241,8 +236,8 @@ impl Retention {
         (self.unsaved_epochs, self.majority_epochs, self.awaited_epochs) = Default::default();
     }
 
-    /// Selects every offered epoch that most holders keep raw, for which the whole network has too few holders, or that an
-    /// audit has not found saved. Unverified claims of slices therefore keep no epoch on a minority.
+    /// Selects every offered epoch that most holders keep raw, for which the whole network has too few holders, or that audits
+    /// have found unsaved. Unverified claims of slices therefore do not keep an epoch on a minority for good.
     fn select_unsaved_epochs(
         &mut self,
         node: &NodeState,
@@ -250,7 +245,6 @@ impl Retention {
         fetcher: &mut Fetcher,
         offers: &Offers,
         unproven_epochs: &RangeSet<u64>,
-        audited_epoch_count: u64,
     ) {
         let local = &node.local;
         let offered_epochs = fetcher
@@ -290,11 +284,10 @@ impl Retention {
             self.majority_epochs = &self.majority_epochs & &offered_epochs;
         }
         self.unsaved_epochs = self.majority_epochs.clone();
-        let mut audited_epochs = offered_epochs.clone();
-        audited_epochs.remove(audited_epoch_count..u64::MAX);
-        self.unsaved_epochs.extend(audited_epochs);
+        self.unsaved_epochs.extend(&offered_epochs & &node.proofs.unsaved_epochs);
         if peering.has_finished_discovery() {
-            self.unsaved_epochs.extend(find_unsavable_epochs(node, peering, fetcher, &offered_epochs));
+            let predicate = |epoch| is_unsavable(node, peering, fetcher, epoch);
+            self.unsaved_epochs.extend(filter_runs(node, fetcher, &offered_epochs, predicate));
         }
         if let Some((first, last)) = self.unsaved_epochs.first().zip(self.unsaved_epochs.last())
             && last.end - first.start > MAX_RETAINED_EPOCH_COUNT as u64
@@ -363,16 +356,6 @@ impl Retention {
             self.epochs.extend(unselected.into_iter().filter(|epoch| candidates.contains(epoch)));
         }
     }
-}
-
-/// Those of `epochs` for which all known peers are too few holders, within the first `MAX_COUNTED_RUN_COUNT` runs.
-fn find_unsavable_epochs(
-    node: &NodeState,
-    peering: &Peering,
-    fetcher: &Fetcher,
-    epochs: &RangeSet<u64>,
-) -> RangeSet<u64> {
-    filter_runs(node, fetcher, epochs, |epoch| has_too_few_holders(node, peering, fetcher, epoch))
 }
 
 fn find_lost_raw_epochs(node: &NodeState, peering: &Peering, fetcher: &Fetcher) -> RangeSet<u64> {

@@ -17,6 +17,8 @@ pub(crate) struct Proofs {
     /// The epochs that enough holders announce which passed an audit of any epoch. They are no proof, and only keep
     /// the node from fetching those epochs raw.
     pub(crate) estimated_epochs: RangeSet<u64>,
+    /// The epochs for which the latest audit met too few claims, or for which audits persistently verify too few.
+    pub(crate) unsaved_epochs: RangeSet<u64>,
 }
 
 impl Proofs {

@@ -70,9 +70,7 @@ fn is_join_budget_spent(node: &NodeState, peering: &Peering, fetcher: &Fetcher, 
     let may_be_saved = |epoch: u64| {
         !is_kept_raw_by_most_holders(node, fetcher, epoch, |peer| !peer.info.is_introduced)
             && !is_kept_raw_by_most_holders(node, fetcher, epoch, |peer| peer.info.is_outbound)
-            && count_possible_holders(node, peering, fetcher, epoch, |_| true)
-                .get_verdict(&node.config.coding)
-                != Verdict::NotSaved
+            && !is_unsavable(node, peering, fetcher, epoch)
     };
     newest_epochs.len() == MAX_RETAINED_EPOCH_COUNT
         && lacks_history()
@@ -162,6 +160,12 @@ pub(crate) fn has_too_few_holders(
 ) -> bool {
     let tally = count_possible_holders(node, peering, fetcher, epoch, |peer| !peer.is_suspect());
     tally.get_verdict(&node.config.coding) == Verdict::NotSaved
+}
+
+/// Whether it is not saved even if the suspects are holders too. Their silence may have a local cause.
+pub(crate) fn is_unsavable(node: &NodeState, peering: &Peering, fetcher: &Fetcher, epoch: u64) -> bool {
+    count_possible_holders(node, peering, fetcher, epoch, |_| true).get_verdict(&node.config.coding)
+        == Verdict::NotSaved
 }
 
 /// Whether the same peers, and the suspects, have fewer droplets of `epoch` than it has symbols.

@@ -361,6 +361,10 @@ impl Coverage {
             self.schedule.record_shortfall(node, fetcher, has_shortfall, audit);
         }
         let is_shortfall_persistent = self.schedule.is_shortfall_persistent(node.get_time());
+        node.proofs.unsaved_epochs = select_verdict(Verdict::NotSaved);
+        if is_shortfall_persistent {
+            node.proofs.unsaved_epochs.extend(select_verdict(Verdict::Unknown));
+        }
         let had_alarm = self.describe_alarm(node).is_some();
         let mut coded_tallies = result.tallies.clone();
         let raw_epochs = node.local.get_complete_raw_epochs().union(&audit.raw_epochs);

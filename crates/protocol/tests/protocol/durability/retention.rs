@@ -556,3 +556,28 @@ fn eight_unproven_raw_epochs_stop_no_new_bodies_once_no_available_history_is_mis
         assert_eq!(network.run_for(90).inventory.raw_heights, create_set(104..121), "{first_held_epoch}");
     }
 }
+
+#[test]
+fn inconclusive_audit_does_not_make_a_node_exceed_the_budget() {
+    for behavior in [Busy, Silent] {
+        let mut network =
+            Network::new(40, Inventory { slice_epochs: create_set(0..40), ..Inventory::default() });
+        network.answers_pings = true;
+        network.add_holders(0..4, Honest).add_raw_holders(4..5, Honest);
+        // Discovery ends with the first records and the dial to them.
+        network.add_records(10..11).dial_failure = Some(DialFailure::Rejected);
+        network.protocol.request_audit(None);
+        // These holders reconnect before their requests time out.
+        for _ in 0..10 {
+            let first_index = network.behaviors.len() as u64 + 1;
+            network.add_holders(5..8, behavior).run_for(17);
+            network
+                .events
+                .extend((first_index..first_index + 3).map(|index| Event::Disconnected(ConnectionId(index))));
+        }
+        assert!(network.get_status().coverage.audit_count > 0);
+        assert_eq!(count_raw_epochs(&network), MAX_RETAINED_EPOCH_COUNT, "{behavior:?}");
+        network.add_holders(5..8, Honest).protocol.request_audit(None);
+        assert_eq!(count_raw_epochs(network.run_for(60)), 0, "{behavior:?}");
+    }
+}
