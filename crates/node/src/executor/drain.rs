@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use cistern_code::DropletId;
 use cistern_code::certificates::{HeightMask, get_interval};
 use cistern_ledger::Certificate;
 use cistern_protocol::{
@@ -31,11 +32,18 @@ impl Executor {
 
     pub(super) fn run_drain_job(&self, source: ConnectionId, job: DrainJob) {
         self.context.spawn_task(&self.serve_worker, move |context| {
-            let result = context.finish_job(match job {
-                DrainJob::Plan(heights) => plan_requests(context, heights),
-                DrainJob::Check(request, payload) => check_response(context, &request, &payload)
-                    .map(|is_correct| DrainResult::Checked(request, is_correct)),
-            });
+            let result = match job {
+                DrainJob::Plan(heights) => context.finish_job(plan_requests(context, heights)),
+                DrainJob::PlanSlice(epoch) => context.finish_job(context.load_layout(epoch)).map(|layout| {
+                    let requests = DropletId::list_slice(context.store.get_slice_id()).map(|droplet| {
+                        (Request::Droplet { epoch, droplet }, layout.get_symbol_bytes() as u64)
+                    });
+                    DrainResult::PlannedSlice(epoch, requests.collect())
+                }),
+                DrainJob::Check(request, payload) => (context
+                    .finish_job(check_response(context, &request, &payload)))
+                .map(|is_correct| DrainResult::Checked(request, is_correct)),
+            };
             context.report_outcome(Outcome::Drain(DrainOutcome { source, result }));
         });
     }

@@ -13,6 +13,8 @@ use super::message::Request;
 pub enum DrainJob {
     /// List the requests for a non-empty prefix of these bodies. Gives [`DrainResult::Planned`].
     Plan(Range<u64>),
+    /// List the requests for the node's slice of this epoch. Gives [`DrainResult::PlannedSlice`].
+    PlanSlice(u64),
     /// Check that a response holds all that was requested. Gives [`DrainResult::Checked`].
     Check(Request, Buffer),
 }
@@ -22,6 +24,8 @@ pub enum DrainJob {
 pub enum DrainResult {
     /// The prefix, and each request with the size of its response.
     Planned(Range<u64>, Vec<(Request, u64)>),
+    /// The epoch, and each request with the size of its response.
+    PlannedSlice(u64, Vec<(Request, u64)>),
     /// The request, and whether its response is complete and correct.
     Checked(Request, bool),
 }

@@ -1,7 +1,8 @@
 //! Decides when a leaving node can be retired. See `journal/drain.md`.
 //!
 //! The node serves until enough successors announce all that it holds raw without a proof. It then serves nothing, and
-//! reads that data back from them.
+//! reads that data back from them. An unsaved epoch of which it has only a slice, as after an import, needs a named
+//! successor with the same slice id.
 
 mod readback;
 
@@ -11,6 +12,8 @@ use std::time::Duration;
 
 use cistern_code::Buffer;
 use cistern_code::certificates::get_interval;
+use rand::Rng;
+use rand::seq::IteratorRandom;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
@@ -71,7 +74,23 @@ impl Drain {
         let intervals = (0..=get_interval(end_height))
             .filter(|&interval| !local.certificates.get_summary(interval).raw_heights.is_empty());
         let certificate_intervals = intervals.map(|interval| interval..interval + 1).collect();
-        self.custody = Custody { end_height, body_heights, certificate_intervals };
+        let mut slice_epochs = local.get_inventory().slice_epochs.clone();
+        slice_epochs.remove(local.find_epoch(end_height)..u64::MAX);
+        let covered_sets = [
+            local.get_complete_raw_epochs(),
+            &local.get_inventory().saved_epochs,
+            &node.proofs.estimated_epochs,
+        ];
+        for epochs in covered_sets.into_iter().flat_map(RangeSet::iter) {
+            slice_epochs.remove(epochs.clone());
+        }
+        let slice = node.slice;
+        self.custody = Custody { end_height, body_heights, certificate_intervals, slice, slice_epochs };
+    }
+
+    /// Draws one of the epochs whose slice needs a successor, unless an audit finds them saved.
+    pub(crate) fn draw_slice_epoch(&self, rng: &mut impl Rng) -> Option<u64> {
+        self.custody.slice_epochs.iter().cloned().flatten().choose(rng)
     }
 
     pub(crate) fn poll(
@@ -152,6 +171,9 @@ impl Drain {
         fetcher: &Fetcher,
         agrees: impl Fn(ConnectionId, &Peer) -> bool,
     ) -> bool {
+        if self.lacks_slice_successor(peering, fetcher) {
+            return false;
+        }
         let candidates = self.list_candidates(peering, fetcher).into_iter();
         let answers =
             Vec::from_iter(candidates.map(|(connection, peer)| (&peer.info, agrees(connection, peer))));
@@ -175,6 +197,14 @@ impl Drain {
             || !peering.is_discovering() && is_majority_of_network()
     }
 
+    /// A drawn peer with the node's slice id is no successor for it, since one peer may be a liar.
+    fn lacks_slice_successor(&self, peering: &Peering, fetcher: &Fetcher) -> bool {
+        let mut named_peers =
+            self.successors.iter().filter_map(|addresses| find_named_peer(peering, fetcher, addresses));
+        !self.custody.slice_epochs.is_empty()
+            && !named_peers.any(|(_, peer)| self.custody.is_slice_claimed(peer))
+    }
+
     /// A leaving peer is temporary, so two nodes never drain to each other.
     fn claims_custody(&self, peer: &Peer) -> bool {
         !peer.is_temporary
@@ -184,7 +214,10 @@ impl Drain {
 
     fn has_passed(&self, connection: ConnectionId, peer: &Peer) -> bool {
         self.claims_custody(peer)
-            && self.readbacks.get(&connection).is_some_and(|readback| readback.has_passed(&self.custody))
+            && self
+                .readbacks
+                .get(&connection)
+                .is_some_and(|readback| readback.has_passed(&self.custody, peer))
     }
 
     pub(crate) fn is_drained(&self, node: &NodeState, peering: &Peering, fetcher: &Fetcher) -> bool {
@@ -218,6 +251,19 @@ impl Drain {
     }
 
     pub(crate) fn list_missing(&self, peering: &Peering, fetcher: &Fetcher) -> Vec<String> {
+        let mut missing = self.describe_successors(peering, fetcher);
+        if self.lacks_slice_successor(peering, fetcher) {
+            missing.push(format!(
+                "the node holds only a slice of {} epochs that it has not found saved: name a --successor that has them \
+                 with --slice-id {}, or add nodes until they are saved",
+                count_missing(&self.custody.slice_epochs, &RangeSet::new()),
+                self.custody.slice,
+            ));
+        }
+        missing
+    }
+
+    fn describe_successors(&self, peering: &Peering, fetcher: &Fetcher) -> Vec<String> {
         if self.successors.is_empty() {
             let candidates = self.list_candidates(peering, fetcher);
             return vec![format!(
@@ -256,11 +302,13 @@ impl Drain {
             _ if !self.claims_custody(peer) => {
                 format!("lacks {body_count} bodies and {header_count} headers")
             }
-            Some(readback) if readback.has_passed(&self.custody) => return None,
+            Some(readback) if readback.has_passed(&self.custody, peer) => return None,
             Some(readback) => {
                 let (body_count, interval_count) = readback.count_unplanned(&self.custody);
+                let slice_count = readback.count_unplanned_slices(&self.custody, peer);
                 format!(
-                    "has yet to send back {body_count} bodies and {interval_count} intervals of certificates"
+                    "has yet to send back {body_count} bodies, {slice_count} slices and {interval_count} intervals of \
+                     certificates"
                 )
             }
             None => "awaits its challenge".to_owned(),

@@ -3,12 +3,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cistern_code::Buffer;
 use cistern_code::certificates::{HeightMask, get_interval_heights};
+use cistern_code::{Buffer, SliceId};
 use rand::RngExt;
 use rangemap::RangeSet;
 
-use crate::fetch::{Need, PendingRequest, Priority, Requester};
+use crate::fetch::{Need, Peer, PendingRequest, Priority, Requester};
 use crate::peers::Peering;
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
@@ -33,9 +33,18 @@ pub(super) struct Custody {
     pub end_height: u64,
     pub body_heights: RangeSet<u64>,
     pub certificate_intervals: RangeSet<u64>,
+    pub slice: SliceId,
+    /// The epochs that have a slice here, are not wholly raw, and were not found saved.
+    pub slice_epochs: RangeSet<u64>,
 }
 
 impl Custody {
+    pub(super) fn is_slice_claimed(&self, peer: &Peer) -> bool {
+        peer.announcement.slice == self.slice
+            && !peer.is_provisional()
+            && count_missing(&self.slice_epochs, &peer.announcement.slice_epochs) == 0
+    }
+
     fn list_certificates(&self, node: &NodeState, interval: u64) -> HeightMask {
         let raw_heights = node.local.certificates.get_summary(interval).raw_heights;
         get_interval_heights(interval)
@@ -46,9 +55,10 @@ impl Custody {
 
 #[derive(Debug, Default)]
 pub(super) struct Readback {
-    /// The bodies and intervals that have entered `queue`, or that the sample omits.
+    /// The bodies, intervals and slices that have entered `queue`, or that the sample omits.
     planned_heights: RangeSet<u64>,
     planned_intervals: RangeSet<u64>,
+    planned_epochs: RangeSet<u64>,
     /// The requests that have not passed, each with the size of its response, and its id while it has no verdict.
     queue: VecDeque<(Request, u64, Option<RequestId>)>,
     is_planning: bool,
@@ -58,8 +68,19 @@ pub(super) struct Readback {
 }
 
 impl Readback {
-    pub(super) fn has_passed(&self, custody: &Custody) -> bool {
-        self.queue.is_empty() && self.count_unplanned(custody) == (0, 0)
+    pub(super) fn has_passed(&self, custody: &Custody, peer: &Peer) -> bool {
+        self.queue.is_empty()
+            && self.count_unplanned(custody) == (0, 0)
+            && self.count_unplanned_slices(custody, peer) == 0
+    }
+
+    /// Only a `peer` that claims the slice must send it back.
+    pub(super) fn count_unplanned_slices(&self, custody: &Custody, peer: &Peer) -> u64 {
+        if custody.is_slice_claimed(peer) {
+            count_missing(&custody.slice_epochs, &self.planned_epochs)
+        } else {
+            0
+        }
     }
 
     /// The numbers of bodies and of intervals of certificates that remain.
@@ -120,6 +141,11 @@ impl Readback {
         } else if let Some(gap) = select_gap(fetcher, heights, &mut self.planned_heights, is_sampled) {
             self.is_planning = true;
             actions.run_job(Job::Drain(source, DrainJob::Plan(gap)));
+        } else if fetcher.peers.get(source).is_some_and(|peer| custody.is_slice_claimed(peer))
+            && let Some(gap) = select_gap(fetcher, &custody.slice_epochs, &mut self.planned_epochs, false)
+        {
+            self.is_planning = true;
+            actions.run_job(Job::Drain(source, DrainJob::PlanSlice(gap.start)));
         }
     }
 
@@ -148,10 +174,12 @@ impl Readback {
     ) {
         match outcome.result {
             Ok(DrainResult::Planned(heights, requests)) => {
-                self.is_planning = false;
                 self.planned_heights.insert(heights);
-                self.queue
-                    .extend(requests.into_iter().map(|(request, byte_count)| (request, byte_count, None)));
+                self.add_requests(requests);
+            }
+            Ok(DrainResult::PlannedSlice(epoch, requests)) => {
+                self.planned_epochs.insert(epoch..epoch + 1);
+                self.add_requests(requests);
             }
             Ok(DrainResult::Checked(request, true)) => {
                 self.queue.retain(|(queued, ..)| *queued != request);
@@ -165,6 +193,11 @@ impl Readback {
         }
     }
 
+    fn add_requests(&mut self, requests: Vec<(Request, u64)>) {
+        self.is_planning = false;
+        self.queue.extend(requests.into_iter().map(|(request, byte_count)| (request, byte_count, None)));
+    }
+
     /// Plans the queued requests anew, since the network may save their data meanwhile.
     fn restart_requests(&mut self, retry_at: Duration) {
         (self.retry_at, self.has_failed) = (retry_at, true);
@@ -175,6 +208,7 @@ impl Readback {
                 Request::Certificates { interval, .. } => {
                     self.planned_intervals.remove(interval..interval + 1)
                 }
+                Request::Droplet { epoch, .. } => self.planned_epochs.remove(epoch..epoch + 1),
                 request => unreachable!("{request:?} is no part of a readback"),
             }
         }

@@ -14,7 +14,11 @@ const LEAVING_CAPABILITIES: u64 = TEMPORARY_PEERS_CAPABILITY | TEMPORARY_PEER_FL
 
 /// Returns a leaving node with one raw epoch, which has named its first `successor_count` peers.
 fn start_drain(successor_count: u8) -> Network {
-    let mut network = Network::new(1, create_inventory(0..2));
+    start_drain_with_inventory(successor_count, create_inventory(0..2))
+}
+
+fn start_drain_with_inventory(successor_count: u8, inventory: Inventory) -> Network {
+    let mut network = Network::new(1, inventory);
     (network.answers_pings, network.dial_failure) = (true, Some(DialFailure::Rejected));
     let addresses =
         (1..=successor_count).map(|index| vec![([127, 1, index, 1], 1000 + u16::from(index)).into()]);
@@ -85,6 +89,36 @@ fn new_proof_replaces_the_handover_but_false_claims_do_not() {
     }
 }
 
+/// Returns a leaving node that has only the slice of its unsaved epoch.
+fn start_importer_drain(successor_count: u8) -> Network {
+    start_drain_with_inventory(successor_count, create_inventory(0..0))
+}
+
+#[test]
+fn slice_of_an_unsaved_epoch_must_be_sent_back_by_a_named_successor_with_its_id() {
+    for (successor_count, id_offset, behavior, expected) in [
+        (1, 0, Honest, true),
+        (1, 0, Corrupt, false),
+        (1, 0, WithholdsEpoch(0), false),
+        (1, 1, Honest, false),
+        (0, 0, Honest, false),
+    ] {
+        let mut network = start_importer_drain(successor_count);
+        let slice = network.get_status().slice_id ^ id_offset;
+        let is_drained = is_drained_after(network.add_holders(slice..slice + 1, behavior), 200);
+        assert_eq!(is_drained, expected, "{successor_count} successors, id offset {id_offset}, {behavior:?}");
+    }
+}
+
+#[test]
+fn slice_needs_no_successor_once_an_audit_finds_its_epoch_saved() {
+    for behavior in [Honest, Busy] {
+        let mut network = start_importer_drain(0);
+        network.add_holders(100..104, Honest).add_holders(104..112, behavior);
+        assert_eq!(is_drained_after(&mut network, 30), behavior == Honest, "{behavior:?}");
+    }
+}
+
 #[test]
 fn node_serves_nothing_during_the_challenge() {
     let mut network = start_drain(1);
@@ -104,6 +138,7 @@ fn successor_must_send_the_raw_certificates_back() {
     for behavior in [Honest, Corrupt] {
         let (mut network, heights) = (start_drain(1), HeightMask::from_iter([1]));
         network.inventory.raw_heights.clear();
+        network.inventory.saved_epochs = create_set(0..1);
         network.publish_inventory();
         let summary = IntervalSummary { raw_heights: heights, ..IntervalSummary::default() };
         network

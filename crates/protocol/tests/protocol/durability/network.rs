@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::ops::Range;
 use std::time::Duration;
 
-use cistern_code::{DecodeEvent, DropletGraph, SolveResult, SymbolIndex};
+use cistern_code::{DecodeEvent, DropletGraph, DropletId, SolveResult, SymbolIndex};
 use cistern_protocol::peers::{PeerRecord, PeeringMessage, TEMPORARY_PEERS_CAPABILITY};
 use cistern_protocol::*;
 use ed25519_dalek::SigningKey;
@@ -332,6 +332,11 @@ impl Network {
                         heights.clone(),
                         vec![(Request::Bodies { heights }, SYMBOL_BYTES)],
                     ),
+                    DrainJob::PlanSlice(epoch) => {
+                        let requests = DropletId::list_slice(self.get_status().slice_id)
+                            .map(|droplet| (Request::Droplet { epoch, droplet }, SYMBOL_BYTES));
+                        DrainResult::PlannedSlice(epoch, requests.collect())
+                    }
                     DrainJob::Check(request, payload) => DrainResult::Checked(request, payload[0] == 0),
                 });
                 Outcome::Drain(DrainOutcome { source, result })
