@@ -61,6 +61,7 @@ fn create_protocol(now: Now) -> Protocol {
         observed_ip: address.ip(),
         query: None,
         capabilities: cistern_protocol::peers::INTRODUCTIONS_CAPABILITY,
+        release: None,
     };
     let message = Message::Control(Control::Peering(PeeringMessage::Hello(Box::new(hello))));
     protocol.handle_event(now, Event::Received { connection: CONNECTION, message });

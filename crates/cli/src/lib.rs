@@ -17,6 +17,7 @@ mod reference;
 mod runner;
 mod signals;
 mod stderr;
+mod table;
 mod units;
 
 use std::ffi::OsString;
@@ -70,6 +71,10 @@ enum Command {
     },
     /// Show the state of a running node
     Status(status::StatusOptions),
+    /// List the connected peers of a running node
+    Peers(commands::peers::PeersOptions),
+    /// Crawl the network, and count its nodes, versions, subnets and the holders of each slice id
+    Census(commands::census::CensusOptions),
     /// Show how many distinct slices of each epoch a running node has verified among its peers
     Coverage(coverage::CoverageOptions),
     /// Mark a running node as leaving, and wait until it can be retired with no loss
@@ -175,6 +180,8 @@ fn run_command(matches: &ArgMatches, hooks: NodeHooks) -> Result<()> {
             commands::write_output(&client.fetch_block(&format!("/v1/blocks/{height}{suffix}"))?)
         }
         Command::Status(options) => status::show_status(&options),
+        Command::Peers(options) => commands::peers::show_peers(&options),
+        Command::Census(options) => commands::census::run_census(options),
         Command::Coverage(options) => coverage::show_coverage(&options),
         Command::Drain(options) => drain::drain_node(&options),
         Command::Verify(options) => verify::verify_data(options, &progress_bars),

@@ -111,6 +111,16 @@ pub(crate) struct NodeOptions {
     #[arg(long, value_name = "ADDRESS", help_heading = "Peers")]
     advertise: Option<SocketAddr>,
 
+    /// Whether `node` asks its router to forward a port, by PCP, NAT-PMP or UPnP, unless --advertise is set [default: true]
+    #[arg(
+        long,
+        value_name = "BOOL",
+        env = "CISTERN_PORT_MAPPING",
+        hide_env_values = true,
+        help_heading = "Peers"
+    )]
+    pub(crate) port_mapping: Option<bool>,
+
     /// An address scope that may be dialed: loopback, private or public; repeatable. The scopes of --peer,
     /// --listen and --advertise are always allowed
     #[arg(long = "allow-scope", value_name = "SCOPE", value_parser = parse_scope, help_heading = "Peers")]
@@ -289,6 +299,17 @@ impl NodeOptions {
         Self { data_dir, listen, output: None, from_height: None, ..self }.create_node_config()
     }
 
+    /// Replaces the seeds by `peers`, unless that is empty. `subject` names what needs any.
+    pub(crate) fn require_peers(self, peers: Vec<String>, subject: &str) -> Result<Self, UsageError> {
+        match (peers.is_empty(), self.peers.is_empty()) {
+            (true, true) => {
+                Err(UsageError(format!("{subject} needs --peer, or `peers` in the --config file")))
+            }
+            (true, false) => Ok(self),
+            (false, _) => Ok(Self { peers, ..self }),
+        }
+    }
+
     pub(crate) fn create_api_config(&self) -> ApiConfig {
         ApiConfig {
             allowed_host_names: self.api_hosts.clone(),
@@ -334,6 +355,32 @@ impl StoreSelection {
             data_dir: self.data_dir.or(file.data_dir),
             ..file
         })
+    }
+}
+
+/// The flags that select a network, for the commands that reach it without a data directory.
+#[derive(Debug, clap::Args)]
+pub(crate) struct NetworkSelection {
+    /// A node's configuration file. Flags override it
+    #[arg(long, value_name = "FILE", value_parser = create_path_parser())]
+    config: Option<PathBuf>,
+
+    /// The network's genesis file
+    #[arg(long, value_name = "FILE", value_parser = create_path_parser())]
+    genesis: Option<PathBuf>,
+
+    /// A seed peer as HOST:PORT; repeatable
+    #[arg(long = "peer", value_name = "ADDRESS")]
+    peers: Vec<String>,
+}
+
+impl NetworkSelection {
+    /// Returns the settings of `--config`, overridden by the other flags.
+    pub(crate) fn load_options(self) -> Result<NodeOptions> {
+        let Self { config, genesis, peers } = self;
+        Ok(StoreSelection { config, genesis, data_dir: None }
+            .load_options()?
+            .require_peers(peers, "this command")?)
     }
 }
 

@@ -11,7 +11,7 @@ use cistern_ledger::Genesis;
 use cistern_protocol::coverage::CoverageConfig;
 pub use cistern_protocol::memory::{DEFAULT_MEMORY_LIMIT_BYTES, MIN_MEMORY_LIMIT_BYTES};
 use cistern_protocol::memory::{MemoryBudget, PayloadLimits, compute_min_memory_limit};
-use cistern_protocol::peers::{PeeringConfig, Scope};
+use cistern_protocol::peers::{PeeringConfig, Release, Scope};
 use cistern_protocol::{Config, JoinConfig};
 
 use crate::error::NodeError;
@@ -41,6 +41,10 @@ pub struct NodeConfig {
     /// The address that peers are told to dial. The default is `listen` if its IP address is specific, and
     /// else the address that peers observe.
     pub advertise: Option<SocketAddr>,
+    /// Whether to ask the gateway to forward a port to `listen`, by PCP, NAT-PMP or UPnP, unless `advertise` is set.
+    /// Only a dialable node counts as a holder, so `cistern node` turns it on. It is off here, so that a program
+    /// changes its host's router only by choice (`journal/port-mapping.md`).
+    pub maps_port: bool,
     /// The first peers to dial, each as `host:port` with an IPv4 address, an IPv6 address or a DNS name.
     pub seeds: Vec<String>,
     /// The slice to keep. The default is the stored one, or else a random one.
@@ -104,6 +108,7 @@ impl NodeConfig {
             data_directory: data_directory.into(),
             listen: (Ipv4Addr::UNSPECIFIED, 0).into(),
             advertise: None,
+            maps_port: false,
             seeds: Vec::new(),
             slice_id: None,
             memory_limit_bytes: MachineMemory::read().compute_node_limit(min_limit_bytes),
@@ -270,7 +275,7 @@ impl NodeConfig {
         }
     }
 
-    fn create_peering_config(
+    pub(crate) fn create_peering_config(
         &self,
         secret_key: [u8; 32],
         listen_address: SocketAddr,
@@ -285,6 +290,7 @@ impl NodeConfig {
                 usize::MAX
             },
             advertise: self.advertise,
+            release: Some(get_release()),
             is_temporary: self.is_temporary || self.is_dry_run,
             allowed_scopes: self
                 .allowed_scopes
@@ -305,4 +311,10 @@ impl NodeConfig {
         config.limit_connections(connection_count.min(self.max_connection_count.unwrap_or(usize::MAX)));
         config
     }
+}
+
+pub(crate) fn get_release() -> Release {
+    let numbers =
+        [env!("CARGO_PKG_VERSION_MAJOR"), env!("CARGO_PKG_VERSION_MINOR"), env!("CARGO_PKG_VERSION_PATCH")];
+    Release(numbers.map(|number| number.parse().expect("each number of the version is below 65,536")))
 }

@@ -302,6 +302,8 @@ impl Driver {
     fn handle_command(&mut self, command: Command) -> Flow {
         match command {
             Command::GetStatus(reply) => _ = reply.send(self.get_status()),
+            Command::ListPeers(reply) => _ = reply.send(self.node.protocol.list_peers(self.now)),
+            Command::SetMappedPort(port) => self.node.protocol.set_mapped_port(port),
             Command::TakeCoverageSnapshot(epochs, reply) => {
                 _ = reply.send(self.node.protocol.take_coverage_snapshot(epochs))
             }

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use cistern_ledger::{Genesis, Header, HeightOffset, Validator};
 use cistern_protocol::coverage::{CoverageReport, CoverageSnapshot};
+use cistern_protocol::peers::PeerSummary;
 use cistern_protocol::{DrainStatus, LocalError, Status, StreamId};
 use cistern_store::{PendingCalls, Store};
 use serde::{Deserialize, Serialize};
@@ -91,6 +92,8 @@ impl<Source: Read + Seek + Send> RecordSource for Source {}
 /// What a handle asks of the driver.
 pub(crate) enum Command {
     GetStatus(oneshot::Sender<NodeStatus>),
+    ListPeers(oneshot::Sender<Vec<PeerSummary>>),
+    SetMappedPort(Option<u16>),
     TakeCoverageSnapshot(Range<u64>, oneshot::Sender<CoverageSnapshot>),
     RequestAudit(Option<u64>, oneshot::Sender<()>),
     SubmitBlocks(Box<dyn RecordSource>, oneshot::Sender<Result<u64, SubmitError>>),
@@ -167,6 +170,11 @@ impl NodeHandle {
         while self.has_caught_up().await == Ok(false) {
             tokio::time::sleep(Duration::from_millis(self.genesis.ledger.get_block_interval_ms())).await;
         }
+    }
+
+    /// Returns the connected peers.
+    pub async fn list_peers(&self) -> Result<Vec<PeerSummary>, NodeStopped> {
+        self.call_driver(Command::ListPeers).await
     }
 
     /// Returns what the latest audit shows of the sealed ones among `epochs`. It needs a tokio runtime.

@@ -8,6 +8,8 @@
 //! | `api` | The HTTP API and the status page |
 //! | `node` | Start and stop |
 //! | `archive_check` | Whether the network has saved an archive |
+//! | `census` | A crawl of the network |
+//! | `port_mapping` | Keeps a port of the router forwarded |
 //! | `signer` | The thread that signs manifests |
 //! | `driver` | The loop between the protocol, the transport and the executor |
 //! | `hooks` | A test network's changes to a node |
@@ -41,6 +43,7 @@ pub mod api;
 mod archive;
 mod archive_check;
 mod budget;
+pub mod census;
 mod clock;
 mod config;
 mod directory;
@@ -62,6 +65,7 @@ mod node;
 mod output_config;
 mod pending_copies;
 mod pipe;
+mod port_mapping;
 mod read_spool;
 mod seeds;
 mod signer;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use cistern_code::BufferPool;
 use cistern_protocol::{Event, Outcome, Protocol, StreamId};
 use cistern_store::StoreError;
+use futures_util::future::OptionFuture;
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, coop, spawn_blocking};
 
@@ -19,6 +20,7 @@ use crate::handle::NodeHandle;
 use crate::handle::single_read::ReadLimits;
 use crate::hooks::NodeHooks;
 use crate::pending_copies::{add_pending_copy, copy_pending_blocks, has_pending_copy, run_pending_copies};
+use crate::port_mapping::maintain_mapping;
 use crate::signer::SignerThread;
 use crate::transport::SocketLimits;
 
@@ -34,11 +36,15 @@ impl Node {
     pub async fn start(config: NodeConfig, hooks: NodeHooks) -> Result<Self, NodeError> {
         config.validate()?;
         let (on_start, signers) = (hooks.on_start.clone(), config.manifest_signers.clone());
+        let mapped_seeds = (config.maps_port && config.advertise.is_none()).then(|| config.seeds.clone());
         let components = spawn_blocking(move || create_components(config, hooks)).await??;
         let handle = components.handle.clone();
         let archive = components.executor.get_archive().map(|archive| archive as _);
         let signer = SignerThread::start(signers, &handle, &components.store, archive)?;
-        let task = tokio::spawn(run_node(components, signer));
+        let secret_key = components.store.get_identity_key();
+        let port_mapping = mapped_seeds.map(|seeds| maintain_mapping(handle.clone(), seeds, secret_key));
+        let port_mapping = OptionFuture::from(port_mapping.map(tokio::spawn));
+        let task = tokio::spawn(async { tokio::join!(run_node(components, signer), port_mapping).0 });
         if let Some(on_start) = on_start {
             on_start(handle.clone());
         }

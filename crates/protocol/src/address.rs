@@ -42,7 +42,8 @@ pub enum Subnet {
 }
 
 impl Subnet {
-    pub(crate) fn from_ip(ip: IpAddr) -> Self {
+    /// Returns the subnet that contains `ip`.
+    pub fn from_ip(ip: IpAddr) -> Self {
         match ip.to_canonical() {
             IpAddr::V4(ip) => {
                 let [first, second, third, _] = ip.octets();

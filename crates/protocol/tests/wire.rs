@@ -62,6 +62,7 @@ fn create_vectors() -> Vec<(Control, &'static str)> {
         observed_ip: [127, 0, 0, 1].into(),
         query: None,
         capabilities: 1,
+        release: None,
     };
     let announcement = Announcement {
         clock_unix_ms: 1,
@@ -236,6 +237,17 @@ fn hello_of_a_later_version_with_more_fields_is_readable() {
     let messages = decode_pieces(&create_control_frame(&format!("{HELLO_BODY} ffffff")), 100).unwrap();
     let [Message::Control(Control::Peering(PeeringMessage::Hello(hello)))] = &messages[..] else { panic!() };
     assert_eq!(hello.versions, 1..=3);
+}
+
+#[test]
+fn hello_may_end_with_the_release() {
+    for (suffix, expected) in [("", None), (" 01 00 03 ac02", Some("0.3.300".to_owned()))] {
+        let messages = decode_pieces(&create_control_frame(&format!("{HELLO_BODY}{suffix}")), 100).unwrap();
+        let [Message::Control(Control::Peering(PeeringMessage::Hello(hello)))] = &messages[..] else {
+            panic!()
+        };
+        assert_eq!(hello.release.map(|release| release.to_string()), expected);
+    }
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! One module for each command that is more than a library call.
 
+pub(crate) mod census;
 pub(crate) mod certificate_schedule;
 pub(crate) mod clear_fork;
 pub(crate) mod coverage;
@@ -7,6 +8,7 @@ pub(crate) mod drain;
 pub(crate) mod import;
 pub(crate) mod init;
 pub(crate) mod node;
+pub(crate) mod peers;
 pub(crate) mod rebuild;
 pub(crate) mod sign;
 pub(crate) mod status;

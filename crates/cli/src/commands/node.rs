@@ -65,8 +65,11 @@ pub(crate) fn run_node(mut options: NodeOptions, hooks: NodeHooks) -> Result<()>
         return print_plan(&options, hooks);
     }
     options.listen.get_or_insert(DEFAULT_LISTEN_ADDRESS);
-    let config =
-        NodeConfig { manifest_signers: options.load_manifest_signers()?, ..options.create_node_config()? };
+    let config = NodeConfig {
+        manifest_signers: options.load_manifest_signers()?,
+        maps_port: options.port_mapping.unwrap_or(true),
+        ..options.create_node_config()?
+    };
     let runner =
         NodeRunner { config, hooks, api_address: options.api, api_config: options.create_api_config() };
     let NodeConfig { data_directory, genesis, output, .. } = &runner.config;

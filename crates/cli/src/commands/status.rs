@@ -128,6 +128,9 @@ fn format_storage(node: &NodeStatus) -> String {
 
 fn format_reachability(peering: &PeeringStatus) -> String {
     match (peering.is_dialable, peering.advertised_address) {
+        (Some(true), Some(address)) if peering.mapped_port.is_some() => {
+            format!("dialable at {address} by port mapping")
+        }
         (Some(true), Some(address)) => format!("dialable at {address}"),
         (Some(true), None) => "dialable".to_owned(),
         (Some(false), _) => {

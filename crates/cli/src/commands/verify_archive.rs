@@ -11,9 +11,9 @@ use indicatif::MultiProgress;
 
 use super::import::create_input;
 use super::write_report;
+use crate::Unavailable;
 use crate::options::NodeOptions;
 use crate::progress::{Progress, ProgressReporter};
-use crate::{Unavailable, UsageError};
 
 #[derive(Debug, clap::Args)]
 #[command(next_help_heading = "Archive")]
@@ -41,12 +41,8 @@ pub(crate) fn verify_archive(
     progress_bars: &MultiProgress,
 ) -> Result<()> {
     let directory = tempfile::tempdir().context("cannot create a temporary directory for the headers")?;
-    let mut node = settings.create_client_config(directory.path())?;
-    if !options.peers.is_empty() {
-        node.seeds = options.peers;
-    } else if node.seeds.is_empty() {
-        return Err(UsageError("--archive needs --peer, or `peers` in the --config file".into()).into());
-    }
+    let mut node =
+        settings.require_peers(options.peers, "--archive")?.create_client_config(directory.path())?;
     node.max_holders_per_subnet =
         options.max_holders_per_subnet.map_or(node.max_holders_per_subnet, NonZeroU32::get);
     let min_count = node.genesis.coding.min_saved_slices;

@@ -3,7 +3,7 @@
 use crate::support::{RunningNode, Workspace, run_expecting, wait_until};
 
 /// Starts nodes with the slices `0..node_count`, and waits until the first, their seed, knows all others.
-fn start_holders(workspace: &Workspace, node_count: u32, flags: &str) -> Vec<RunningNode> {
+pub(crate) fn start_holders(workspace: &Workspace, node_count: u32, flags: &str) -> Vec<RunningNode> {
     workspace.write_file("archive", workspace.chain.encode_records(0..140));
     let mut nodes: Vec<RunningNode> = Vec::new();
     for slice in 0..node_count {
@@ -20,7 +20,7 @@ fn start_holders(workspace: &Workspace, node_count: u32, flags: &str) -> Vec<Run
     nodes
 }
 
-fn run_command(workspace: &Workspace, arguments: &str, exit_code: i32, cause: &str) -> String {
+pub(crate) fn run_command(workspace: &Workspace, arguments: &str, exit_code: i32, cause: &str) -> String {
     String::from_utf8(run_expecting(&mut workspace.create_command(arguments), exit_code, cause)).unwrap()
 }
 

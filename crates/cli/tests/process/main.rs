@@ -2,6 +2,7 @@
 
 mod api;
 mod archive;
+mod census;
 mod certificate_schedule;
 mod certificates;
 mod compatibility;

@@ -47,7 +47,9 @@ fn walkthrough_reaches_a_ready_node_and_reads_blocks() {
         "-ec",
         &format!("trap 'kill $(jobs -p) 2>/dev/null || true; wait' EXIT\n{script}"),
     ]);
-    command.env("PATH", format!("{}:{}", binary_directory.display(), env::var("PATH").unwrap()));
+    command
+        .env("CISTERN_PORT_MAPPING", "false")
+        .env("PATH", format!("{}:{}", binary_directory.display(), env::var("PATH").unwrap()));
     run_expecting(command.env("no_proxy", "*").current_dir(workspace.get_path("")), 0, "");
     workspace.chain.assert_stream(&workspace.read_file("block.record"), 42..43);
     workspace.chain.assert_stream(&workspace.read_file("part.blocks"), 10..20);

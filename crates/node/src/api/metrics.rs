@@ -70,6 +70,7 @@ fn create_registry(node: &NodeStatus, offset: HeightOffset) -> Registry {
         ("outbound_peers", "Connected peers that this node dialed", Some(peering.outbound_peer_count as u64)),
         ("banned_peers", "Peers that are refused for a proven lie", Some(peering.banned_peer_count as u64)),
         ("known_addresses", "Addresses in the address book", Some(peering.known_address_count as u64)),
+        ("mapped_port", "The external port that the gateway forwards to this node", peering.mapped_port.map(u64::from)),
         ("dialable", "1 if peers can dial this node", peering.is_dialable.map(u64::from)),
     ];
     let counters = [

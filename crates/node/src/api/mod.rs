@@ -103,6 +103,7 @@ fn create_router(node: NodeHandle, max_request_bytes: u64) -> Router {
     assets::create_asset_router()
         .route("/metrics", get(metrics::get_metrics))
         .route("/v1/status", get(status::get_status))
+        .route("/v1/peers", get(status::list_peers))
         .route("/v1/coverage", get(coverage::get_coverage))
         .route("/v1/audits", post(coverage::request_audit))
         .route(

@@ -1,4 +1,4 @@
-//! `GET /v1/status` and `GET /v1/ready`.
+//! `GET /v1/status`, `GET /v1/peers` and `GET /v1/ready`.
 
 use axum::Json;
 use axum::extract::State;
@@ -10,6 +10,10 @@ use crate::handle::{NodeHandle, NodeStatus};
 
 pub(super) async fn get_status(State(node): State<NodeHandle>) -> Result<Json<NodeStatus>, ApiError> {
     Ok(Json(node.get_status().await?))
+}
+
+pub(super) async fn list_peers(State(node): State<NodeHandle>) -> Result<Json<Value>, ApiError> {
+    Ok(Json(json!({ "peers": node.list_peers().await? })))
 }
 
 pub(super) async fn get_readiness(State(node): State<NodeHandle>) -> Result<Json<Value>, ApiError> {

@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use ed25519_dalek::SigningKey;
 
 use crate::address::Scope;
+use crate::wire::peering_message::Release;
 use crate::wire::record::PeerRecord;
 
 /// Identity, addresses and connection limits.
@@ -22,6 +23,8 @@ pub struct PeeringConfig {
     pub advertise: Option<SocketAddr>,
     /// Whether the process exits by design, so that peers must not count it as a holder. Default: false.
     pub is_temporary: bool,
+    /// The release that the hello names. Default: none.
+    pub release: Option<Release>,
     /// Scopes that may be dialed besides those of the seeds, `listen` and `advertise`. Default: none.
     pub allowed_scopes: Vec<Scope>,
     /// The outbound connections that a node keeps while it fetches no history. Default: 10.
@@ -56,6 +59,7 @@ impl PeeringConfig {
             listen,
             advertise: None,
             is_temporary: false,
+            release: None,
             allowed_scopes: Vec::new(),
             idle_outbound_count: 10,
             max_outbound_count: 2560,
@@ -74,7 +78,8 @@ impl PeeringConfig {
         self.max_outbound_count = self.max_outbound_count.min(connection_count - self.max_inbound_count);
     }
 
-    pub(super) fn get_subnet_limit(&self, ip: IpAddr) -> usize {
+    /// The limit on addresses, and on inbound connections, in the subnet of `ip`.
+    pub fn get_subnet_limit(&self, ip: IpAddr) -> usize {
         match Scope::from_ip(ip) {
             Some(Scope::Public) => self.max_peers_per_public_subnet,
             _ => self.max_peers_per_local_subnet,

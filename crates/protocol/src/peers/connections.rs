@@ -11,6 +11,7 @@ use super::holdings::Holdings;
 use super::introductions::IntroductionState;
 use crate::address::Subnet;
 use crate::wire::ids::{ConnectionId, PeerKey};
+use crate::wire::peering_message::Release;
 use crate::wire::record::PeerRecord;
 
 /// A younger outbound connection is recent, and trimmed late, so that a rotation has time to take effect.
@@ -42,6 +43,7 @@ pub(super) struct Connection {
     pub useful_sequence: u64,
     /// The capability bits of the peer's hello.
     pub capabilities: u64,
+    pub release: Option<Release>,
     /// `None` before the peer's first announcement.
     pub holdings: Option<Holdings>,
     pub accepts_fork_evidence: bool,
@@ -86,6 +88,7 @@ impl Connection {
             serves_dial_back_at: now,
             useful_sequence: 0,
             capabilities: 0,
+            release: None,
             holdings: None,
             accepts_fork_evidence: false,
             has_sent_fork_evidence: false,

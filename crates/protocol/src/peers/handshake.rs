@@ -104,6 +104,7 @@ impl Peering {
                 | TEMPORARY_PEERS_CAPABILITY
                 | if self.is_leaving { DRAIN_CAPABILITY | TEMPORARY_PEER_FLAG } else { 0 }
                 | if self.config.is_temporary { TEMPORARY_PEER_FLAG } else { 0 },
+            release: self.config.release,
         };
         send_message(actions, id, PeeringMessage::Hello(Box::new(hello)));
         if !is_outbound {
@@ -190,6 +191,7 @@ impl Peering {
             if is_outbound { elapsed } else { elapsed.max(self.typical_rtt.unwrap_or_default()) };
         connection.info.slice = hello.slice;
         connection.capabilities = hello.capabilities;
+        connection.release = hello.release;
         connection.observed_ip = (!is_introduced).then_some(hello.observed_ip.to_canonical());
         if let Some(entry) = self.book.get(address).filter(|_| is_outbound) {
             connection.introductions.backoff = entry.introduction_backoff;
@@ -373,7 +375,7 @@ impl Peering {
 }
 
 /// Returns a description of the first difference that keeps this node from working with the sender.
-fn check_compatibility(hello: &Hello, genesis_values: &[(String, String)]) -> Result<(), String> {
+pub fn check_compatibility(hello: &Hello, genesis_values: &[(String, String)]) -> Result<(), String> {
     let (local, remote) = (PROTOCOL_VERSIONS, &hello.versions);
     if local.start().max(remote.start()) > local.end().min(remote.end()) {
         return Err(format!("no common protocol version: {local:?} at this node, {remote:?} at its peer"));

@@ -17,6 +17,7 @@ mod holdings;
 mod inbound_slots;
 mod introductions;
 mod leaving;
+mod listing;
 mod maintenance;
 mod reachability;
 mod scopes;
@@ -36,7 +37,9 @@ use rand::{RngExt, SeedableRng};
 
 pub use config::PeeringConfig;
 pub(crate) use connections::MAX_COPY_PEER_COUNT;
+pub use handshake::check_compatibility;
 pub(crate) use holdings::ReachedPeer;
+pub use listing::{Direction, PeerSummary};
 pub(crate) use search::HolderSearch;
 pub use status::{PeerReport, PeeringStatus};
 

@@ -41,6 +41,10 @@ pub(super) struct Reachability {
     /// Whether the record is advertised even though dial-backs fail.
     is_advertising_forced: bool,
     record: Option<PeerRecord>,
+    /// The record for the peers of the other address family than that of `record`. No dial-back tests it.
+    second_record: Option<PeerRecord>,
+    /// The external IPv4 port that the gateway forwards to the listening port.
+    pub mapped_port: Option<u16>,
     /// The local addresses of this host's routes to the seeds. They apply if peers may observe only a proxy.
     pub source_ips: Vec<IpAddr>,
     /// An observed address that peers could not dial, and that may thus belong to their proxy.
@@ -77,6 +81,8 @@ impl Reachability {
             fixed_address,
             is_advertising_forced: config.advertise.is_some(),
             record: None,
+            second_record: None,
+            mapped_port: None,
             source_ips: Vec::new(),
             failed_ip: None,
             retest_peer: None,
@@ -102,7 +108,10 @@ impl Reachability {
 
     /// Like [`Self::get_record`], for the peer at `ip`, which must not learn an address of a narrower scope.
     pub(super) fn get_record_for(&self, ip: IpAddr) -> Option<&PeerRecord> {
-        self.get_record().filter(|record| Scope::from_ip(record.address.ip()) >= Scope::from_ip(ip))
+        let second_record =
+            self.second_record.as_ref().filter(|record| record.address.is_ipv4() == ip.is_ipv4());
+        (second_record.into_iter().chain(self.get_record()))
+            .find(|record| Scope::from_ip(record.address.ip()) >= Scope::from_ip(ip))
     }
 
     /// The address in this node's record, even while that is withheld.
@@ -208,8 +217,24 @@ impl Reachability {
     }
 
     pub(super) fn note_observed_ip(&mut self, ip: IpAddr) {
-        let is_current = self.record.as_ref().is_some_and(|record| record.address.ip() == ip.to_canonical());
-        self.is_update_due |= self.fixed_address.is_none() && !is_current;
+        let mut records = self.record.iter().chain(&self.second_record);
+        let is_current = records.any(|record| record.address.ip() == ip.to_canonical());
+        self.is_update_due |= self.get_fixed_address().is_none() && !is_current;
+    }
+
+    /// A mapping leads to a specific listening address from the one that peers observe.
+    fn get_fixed_address(&self) -> Option<SocketAddr> {
+        self.fixed_address.filter(|_| self.is_advertising_forced || self.mapped_port.is_none())
+    }
+
+    /// The address at which peers that observe `ip` reach `listen`.
+    fn get_external_address(&self, ip: IpAddr, listen: SocketAddr) -> SocketAddr {
+        SocketAddr::new(ip, self.mapped_port.filter(|_| ip.is_ipv4()).unwrap_or(listen.port()))
+    }
+
+    /// The addresses that peers are told to dial, at most one of each family.
+    pub(super) fn list_advertised_addresses(&self) -> Vec<SocketAddr> {
+        self.get_record().into_iter().chain(&self.second_record).map(|record| record.address).collect()
     }
 
     pub(super) fn handle_dial_back_result(&mut self, id: ConnectionId, is_reached: bool) {
@@ -271,12 +296,17 @@ impl Peering {
     pub(super) fn update_own_record(&mut self, now: Now, actions: &mut Actions) {
         self.reachability.is_update_due = false;
         let Some(listen) = self.config.listen else { return };
-        let fixed_address = self.reachability.fixed_address;
+        let fixed_address = self.reachability.get_fixed_address();
         let observed_address = || {
-            let observed_ip = self.elect_observed_ip(listen)?;
-            Some(SocketAddr::new(self.reachability.replace_failed_ip(observed_ip), listen.port()))
+            // The IPv6 wildcard address accepts both families.
+            let observed_ip = self.elect_observed_ip(|ip| listen.is_ipv6() || ip.is_ipv4())?;
+            let ip = self.reachability.replace_failed_ip(observed_ip);
+            Some(self.reachability.get_external_address(ip, listen))
         };
         let Some(address) = fixed_address.or_else(observed_address) else { return };
+        if fixed_address.is_none() && listen.is_ipv6() {
+            self.update_second_record(now, listen, address);
+        }
         let state = &mut self.reachability;
         let previous = state.record.as_ref().map(|record| (record.address, record.slice, record.sequence));
         if previous.is_none_or(|previous| (previous.0, previous.1) != (address, self.slice)) {
@@ -304,6 +334,31 @@ impl Peering {
                     send_message(actions, id, PeeringMessage::OwnRecord(Box::new(record.clone())));
                 }
             }
+        }
+    }
+
+    /// Signs the record for the other family than that of `first_address`, once peers of that family observe this node.
+    fn update_second_record(&mut self, now: Now, listen: SocketAddr, first_address: SocketAddr) {
+        let ip = self.elect_observed_ip(|ip| ip.is_ipv4() != first_address.is_ipv4());
+        let state = &mut self.reachability;
+        let address = ip.map(|ip| state.get_external_address(ip, listen));
+        let previous = state.second_record.as_ref();
+        if previous.map(|record| (record.address, record.slice))
+            != address.map(|address| (address, self.slice))
+        {
+            let sequence = previous.map_or(now.unix_ms, |record| now.unix_ms.max(record.sequence + 1));
+            state.second_record = address
+                .map(|address| PeerRecord::sign(&self.config.signing_key, address, self.slice, sequence));
+            state.is_broadcast_due = true;
+        }
+    }
+
+    /// A new mapping may open a port whose dial-backs have failed, so they start again.
+    pub(crate) fn set_mapped_port(&mut self, now: Now, port: Option<u16>) {
+        let state = &mut self.reachability;
+        if std::mem::replace(&mut state.mapped_port, port) != port {
+            state.is_update_due = true;
+            state.restart_dial_backs(now.monotonic);
         }
     }
 
@@ -395,10 +450,8 @@ impl Peering {
     }
 
     /// Returns the IP address that peers in the most subnets observe, in the widest scope that has one.
-    /// Peers that this node chose outrank inbound ones, and a tie keeps the current address.
-    fn elect_observed_ip(&self, listen: SocketAddr) -> Option<IpAddr> {
-        // The IPv6 wildcard address accepts both families.
-        let is_accepted = |ip: &IpAddr| listen.is_ipv6() || ip.is_ipv4();
+    /// Peers that this node chose outrank inbound ones, IPv4 outranks IPv6, which fewer peers can dial, and a tie keeps the current address.
+    fn elect_observed_ip(&self, is_accepted: impl Fn(&IpAddr) -> bool) -> Option<IpAddr> {
         let mut voters = BTreeMap::<IpAddr, BTreeSet<(bool, Subnet)>>::new();
         for (_, connection) in self.connections.iter_joined() {
             let scope = Scope::from_ip(connection.info.address.ip());
@@ -409,10 +462,12 @@ impl Peering {
                 voters.entry(ip).or_default().insert((connection.info.is_outbound, connection.info.subnet));
             }
         }
-        let current_ip = self.reachability.record.as_ref().map(|record| record.address.ip());
+        let records = self.reachability.record.iter().chain(&self.reachability.second_record);
+        let current_ip = records.map(|record| record.address.ip()).find(&is_accepted);
         let elected = voters.into_iter().max_by_key(|(ip, voters)| {
             let outbound_count = voters.iter().filter(|(is_outbound, _)| *is_outbound).count();
-            (outbound_count > 0, Scope::from_ip(*ip), outbound_count, voters.len(), Some(*ip) == current_ip)
+            let is_current = Some(*ip) == current_ip;
+            (outbound_count > 0, Scope::from_ip(*ip), ip.is_ipv4(), outbound_count, voters.len(), is_current)
         });
         let find_source_ip = || {
             let proxied =

@@ -26,6 +26,11 @@ pub struct PeeringStatus {
     pub dropped_peers: Vec<PeerReport>,
     /// The address in this node's record.
     pub advertised_address: Option<SocketAddr>,
+    /// The addresses in all of its records, at most one of each family.
+    #[serde(default)]
+    pub advertised_addresses: Vec<SocketAddr>,
+    /// The external port that the gateway forwards to this node by UPnP, NAT-PMP or PCP.
+    pub mapped_port: Option<u16>,
     /// Whether peers can dial this node; `None` until that is known.
     pub is_dialable: Option<bool>,
     /// Why the latest attempt to resolve or connect to a seed failed, until one succeeds.
@@ -58,6 +63,8 @@ impl Peering {
             banned_peers,
             dropped_peers: self.dropped_peers.iter().cloned().collect(),
             advertised_address: self.reachability.get_record().map(|record| record.address),
+            advertised_addresses: self.reachability.list_advertised_addresses(),
+            mapped_port: self.reachability.mapped_port,
             is_dialable: self.reachability.get_reported_dialability(),
             last_seed_error: (self.unresolved_seeds.first().map(ToString::to_string)).or_else(|| {
                 self.last_seed_error.as_ref().map(|(address, cause)| format!("{address}: {cause}"))

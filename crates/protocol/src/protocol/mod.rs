@@ -4,6 +4,7 @@ mod coverage;
 mod demand;
 mod dispatch;
 mod drain;
+mod host;
 mod pass;
 pub(crate) mod plan;
 mod report;

@@ -282,6 +282,12 @@ fn deserialize_join_state<'de, D: Deserializer<'de>>(deserializer: D) -> Result<
 }
 
 impl Announcement {
+    /// The sender's slice and its number of epochs, if it has any and its id is below `slice_count`.
+    pub fn count_slice_epochs(&self, slice_count: u32) -> Option<(SliceId, u64)> {
+        let epoch_count = self.slice_epochs.iter().map(|epochs| epochs.end - epochs.start).sum();
+        (self.slice < slice_count && epoch_count > 0).then_some((self.slice, epoch_count))
+    }
+
     /// The epochs for which the sender claims to serve `slice`, as its holder or as an archive.
     pub(crate) fn get_offered_epochs(&self, slice: SliceId) -> &RangeSet<u64> {
         if self.slice == slice { &self.slice_epochs } else { &self.archived_epochs }

@@ -107,12 +107,28 @@ pub struct Hello {
     /// A first query, which saves a round trip.
     pub query: Option<Query>,
     /// A bit for each extension that the sender supports; 0 if the hello ends before this field.
-    #[serde(deserialize_with = "deserialize_capabilities")]
+    #[serde(deserialize_with = "deserialize_appended_field")]
     pub capabilities: u64,
+    /// The sender's release, for operators only; `None` if the hello ends before this field.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_appended_field")]
+    pub release: Option<Release>,
 }
 
-fn deserialize_capabilities<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
-    Ok(u64::deserialize(deserializer).unwrap_or(0))
+fn deserialize_appended_field<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
+}
+
+/// The major, minor and patch numbers of a release.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Release(pub [u16; 3]);
+
+impl std::fmt::Display for Release {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let [major, minor, patch] = self.0;
+        write!(formatter, "{major}.{minor}.{patch}")
+    }
 }
 
 /// The sender's consent to one connection with a node that the receiver chooses.

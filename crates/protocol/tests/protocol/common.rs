@@ -97,6 +97,7 @@ pub fn list_peer_handshake_events(index: u8, is_outbound: bool) -> Vec<Event> {
         observed_ip: address.ip(),
         query: None,
         capabilities: peers::TEMPORARY_PEERS_CAPABILITY,
+        release: None,
     };
     vec![
         Event::Connected { connection, key: PeerKey([index + 8; 32]), address, is_outbound },

@@ -74,6 +74,7 @@ fn list_holder_events(connection: ConnectionId, record: &PeerRecord) -> [Event; 
         observed_ip: get_address(0).ip(),
         query: None,
         capabilities: 0,
+        release: None,
     };
     let receive = |control| Event::Received { connection, message: Message::Control(control) };
     [

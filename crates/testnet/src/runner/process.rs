@@ -27,6 +27,7 @@ impl NodeProcess {
             .arg0("cistern-testnet")
             .arg(SUBCOMMAND_NAME)
             .arg(launch_path)
+            .env("CISTERN_PORT_MAPPING", "false")
             .stdin(Stdio::null())
             .stdout(if plan.has_output() { Stdio::piped() } else { Stdio::null() })
             .stderr(File::options().create(true).append(true).open(plan.get_log_path())?)

@@ -13,6 +13,7 @@ pub(super) const TIMEOUT: Duration = Duration::from_secs(60);
 pub fn create_command(arguments: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_cistern"));
     command.args(arguments.split_whitespace()).env_remove("RUST_LOG").stdin(Stdio::null());
+    command.env("CISTERN_PORT_MAPPING", "false");
     command
 }
 
