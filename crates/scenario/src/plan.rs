@@ -58,6 +58,11 @@ impl NodePlan {
         Some(chain.get_coded_block_count(held_count)..held_count).filter(|tail| !tail.is_empty())
     }
 
+    /// Returns the value of `--archive`.
+    pub fn get_archive_path(&self) -> Option<PathBuf> {
+        self.group.is_archive().then(|| self.directory.join("archive.blocks"))
+    }
+
     /// Returns the value of `--data-dir`.
     pub fn get_data_directory(&self) -> PathBuf {
         self.directory.join("data")
@@ -195,7 +200,7 @@ pub fn list_addresses(plans: &[NodePlan], get_address: impl Fn(usize) -> SocketA
 fn get_held_block_count(chain: &TrueChain, state: InitialState) -> u64 {
     let initial_block_count = chain.get_initial_block_count();
     match state {
-        InitialState::Stored => initial_block_count,
+        InitialState::Stored | InitialState::Archive => initial_block_count,
         InitialState::Empty => 0,
         InitialState::Behind(size) => (1..=initial_block_count)
             .filter(|&end| chain.get_block(end - 1).is_some_and(|block| block.certificate.is_some()))

@@ -70,6 +70,7 @@ pub fn find_missing_progress(
         supply == SliceSupply::Sufficient || supply == SliceSupply::Duplicated && !has_found_slices;
     let is_unpruned = |&epoch: &u64| {
         (inventory.saved_epochs.contains(&epoch) || must_prune)
+            && !inventory.archived_epochs.contains(&epoch)
             && inventory.raw_heights.overlaps(&world.chain.summaries[epoch as usize].get_heights())
     };
     // A fast clock rightly keeps a node from being ready.

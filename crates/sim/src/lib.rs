@@ -3,6 +3,7 @@
 //! The simulator replaces the driver, the transport, the executor and the store. A run is a pure function of
 //! its scenario and options, whatever the number of threads. `docs/simulator.md` describes the model.
 
+mod archive;
 mod certificates;
 mod chain;
 mod checks;

@@ -70,6 +70,9 @@ impl Node {
         let mut rng = derive_rng(plan.profile.seed, "simulated node", 0);
         let mut store = Store::create_empty(plan, &mut rng);
         store.add_history(&world.chain, plan.held_block_count, is_history_saved);
+        if plan.group.is_archive() {
+            store.add_archive();
+        }
         store.add_key_history(&world.chain, plan.group.is_honest());
         Self {
             index,

@@ -46,6 +46,8 @@ pub struct Observer {
     pub lacked_heights: Range<u64>,
     /// The end of the gapless prefix that was written to the output.
     pub output_count: u64,
+    /// The same as the node last reported it, which for a slice joiner is the prefix that it holds.
+    pub reported_count: u64,
     /// The time of each milestone since the first start.
     pub milestones_ns: EnumMap<Milestone, Option<u64>>,
     /// The counters and the delivered block count when the node was first ready.
@@ -88,7 +90,8 @@ impl Observer {
             _ if self.first_start_ns.is_none() => 0.0,
             0 => 1.0,
             lacked_bytes => {
-                blocks.get_body_bytes(start..self.output_count.min(end)) as f64 / lacked_bytes as f64
+                blocks.get_body_bytes(start..self.output_count.max(self.reported_count).min(end)) as f64
+                    / lacked_bytes as f64
             }
         }
     }
@@ -139,6 +142,7 @@ impl Observer {
         let ready = status.ready && has_time_source;
         let sample =
             StatusSample { ready, delivered_height: status.delivered_height, ..StatusSample::default() };
+        self.reported_count = sample.get_delivered_count();
         let block_count = world.chain.blocks.get_block_count();
         if let Err(finding) = check_readiness(&sample, block_count, block_count) {
             self.record_finding(finding.kind, finding.message);

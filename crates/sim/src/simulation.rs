@@ -15,6 +15,7 @@ use cistern_scenario::shared::{CodingState, RunProgress};
 use cistern_scenario::spec::Scenario;
 use rayon::prelude::*;
 
+use crate::archive::sign_archived_epochs;
 use crate::checks::{check_durability, classify_slice_supply, find_missing_progress, is_chain_recoverable};
 use crate::counters::Counters;
 use crate::manifest_keys::sign_sealed_epochs;
@@ -197,6 +198,7 @@ impl<'a> Simulation<'a> {
                 self.check_statuses();
             }
             self.producer.submit_blocks(&self.world, &mut self.nodes, self.now_ns);
+            sign_archived_epochs(&self.world, &mut self.nodes, &self.signers, self.now_ns);
             sign_sealed_epochs(&self.world, &mut self.nodes, &self.signers, self.now_ns);
             if let Some(validators) = &mut self.validators {
                 validators.submit_signatures(&self.world, &mut self.nodes, self.now_ns);

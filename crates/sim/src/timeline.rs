@@ -11,6 +11,7 @@ use cistern_scenario::shared::LinkFaults;
 use cistern_scenario::spec::{Action, EventSpec, Scenario};
 use rand::seq::IndexedRandom;
 
+use crate::archive::can_retire;
 use crate::node::Node;
 use crate::store::Store;
 use crate::time::{NEVER_NS, TimerQueue, convert_to_ns, convert_to_s};
@@ -44,8 +45,12 @@ impl<'a> Timeline<'a> {
     /// Does everything that is due at `now_ns` and at the joiners' mean `progress`.
     pub fn advance_to(&mut self, world: &mut World, nodes: &mut [Node], now_ns: u64, progress: f64) {
         let run_ns = now_ns - world.start_ns;
+        let retirements = self.pending_events.iter().filter(|(_, spec)| spec.action == Action::Retire);
+        let end_ns = (retirements.filter_map(|(_, spec)| spec.at_s.map(convert_to_ns)))
+            .filter(|&at_ns| at_ns <= run_ns && !can_retire(world, nodes))
+            .fold(run_ns + 1, u64::min);
         let is_triggered = |spec: &EventSpec| {
-            spec.at_s.is_some_and(|at_s| convert_to_ns(at_s) <= run_ns)
+            spec.at_s.is_some_and(|at_s| convert_to_ns(at_s) < end_ns)
                 || spec.at_progress.is_some_and(|at| at <= progress)
         };
         // Events precede starts, so that a joiner's seed peers are up after the events of the same instant.
@@ -53,22 +58,31 @@ impl<'a> Timeline<'a> {
             let (event_index, spec) = self.pending_events.remove(position);
             self.apply_event(world, nodes, now_ns, event_index, spec);
         }
-        self.finish_due_work(world, nodes, now_ns, run_ns);
+        self.finish_due_work(world, nodes, now_ns, run_ns, end_ns);
     }
 
     /// Undoes every event, starts every node, and cancels the events that have not happened.
     pub fn heal_faults(&mut self, world: &mut World, nodes: &mut [Node], now_ns: u64) {
         self.pending_events.clear();
-        self.finish_due_work(world, nodes, now_ns, NEVER_NS);
+        self.finish_due_work(world, nodes, now_ns, NEVER_NS, NEVER_NS);
     }
 
-    fn finish_due_work(&mut self, world: &mut World, nodes: &mut [Node], now_ns: u64, run_ns: u64) {
+    /// Undoes the events that end by `run_ns`, and starts the nodes whose time is before `end_ns`.
+    fn finish_due_work(
+        &mut self,
+        world: &mut World,
+        nodes: &mut [Node],
+        now_ns: u64,
+        run_ns: u64,
+        end_ns: u64,
+    ) {
         let mut starting = Vec::new();
         while let Some(position) = self.active_events.iter().position(|event| event.end_ns <= run_ns) {
             let event = self.active_events.remove(position);
             for index in event.nodes {
                 match event.spec.action {
                     Action::Kill | Action::Restart | Action::Wipe | Action::Damage => starting.push(index),
+                    Action::Retire => {}
                     Action::Pause => nodes[index].is_paused = false,
                     Action::Throttle | Action::Isolate | Action::Partition => {
                         nodes[index].link_fault_count -= 1
@@ -77,7 +91,7 @@ impl<'a> Timeline<'a> {
             }
             self.apply_link_faults(world, nodes, now_ns);
         }
-        starting.extend(std::iter::from_fn(|| self.pending_starts.pop_due(run_ns)));
+        starting.extend(std::iter::from_fn(|| self.pending_starts.pop_due(end_ns.checked_sub(1)?)));
         start_nodes(world, nodes, now_ns, &starting);
     }
 
@@ -103,7 +117,7 @@ impl<'a> Timeline<'a> {
         for &index in &selected {
             let node = &mut nodes[index];
             match spec.action {
-                Action::Kill | Action::Restart | Action::Wipe | Action::Damage => {
+                Action::Kill | Action::Restart | Action::Retire | Action::Wipe | Action::Damage => {
                     node.kill_process(world, now_ns)
                 }
                 Action::Pause => node.is_paused = true,
@@ -149,6 +163,9 @@ pub fn start_nodes(world: &World, nodes: &mut [Node], now_ns: u64, starting: &[N
         return;
     }
     let up: Vec<NodeIndex> = nodes.iter().filter(|node| node.is_up()).map(|node| node.index).collect();
+    let is_archive =
+        |&index: &NodeIndex| world.plans[index].group.is_archive() && world.plans[index].group.inbound;
+    let archive = up.iter().copied().find(is_archive);
     let all: Vec<NodeIndex> = (0..nodes.len()).collect();
     let list_candidates = |is_honest: bool| {
         [&up[..], starting, &all].map(|indices| {
@@ -163,6 +180,10 @@ pub fn start_nodes(world: &World, nodes: &mut [Node], now_ns: u64, starting: &[N
     for &index in starting {
         let node = &mut nodes[index];
         if node.is_running() {
+            continue;
+        }
+        if let Some(archive) = archive.filter(|_| world.plans[index].group.seed_peers.is_none()) {
+            node.start_process(world, now_ns, vec![world.get_address(archive)]);
             continue;
         }
         let counts = world.plans[index].group.seed_peers.unwrap_or(DEFAULT_SEED_PEERS);

@@ -99,6 +99,12 @@ fn a_small_deficit_is_repaired_by_a_part_of_the_nodes() {
 }
 
 #[test]
+fn history_that_was_never_saved_raises_the_alarm_and_is_not_repaired() {
+    let (report, churn) = run_churn(60, AUDITS_ONLY, 45, "");
+    assert!(churn.first_alarm.is_some() && churn.repair_count == 0, "{report}");
+}
+
+#[test]
 fn a_repair_among_liars_downloads_a_small_part_of_its_epoch() {
     let liars = write_liars(25, "{ kind = 'corrupt', rate = 0.3 }, { kind = 'withhold', rate = 0.3 }");
     let measure_run = |keys: &str| {
@@ -125,7 +131,8 @@ fn greedy_peers_do_not_stop_repair() {
 
 #[test]
 fn a_network_that_cannot_peel_repairs_from_whole_epochs() {
-    let (report, churn) = run_churn(120, AUDITS_ONLY, 25, "");
+    let (report, churn) =
+        run_churn(120, AUDITS_ONLY, 50, "[[event]]\nat_s = 0\naction = 'kill'\ngroup = 'honest'\ncount = 25");
     assert!(churn.repair_count > 0, "{report}");
 }
 

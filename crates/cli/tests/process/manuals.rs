@@ -19,7 +19,7 @@ fn list_scripts(text: &str) -> impl Iterator<Item = String> {
 
 #[test]
 fn every_documented_command_has_valid_arguments() {
-    let text = read_manual("operating.md") + &read_manual("integrating.md");
+    let text = ["operating.md", "integrating.md", "starting-a-network.md"].map(read_manual).concat();
     let scripts: String = list_scripts(&text).collect();
     let commands: Vec<_> = scripts.lines().filter_map(|line| line.trim().strip_prefix("cistern ")).collect();
     assert!(commands.len() > 10, "{commands:?}");

@@ -115,9 +115,12 @@ impl ArchiveServer {
             fault.into()
         })?;
         let slices = droplets.into_par_iter().chunks(SLICE_DROPLET_COUNT as usize);
-        Ok(slices
-            .map(|droplets| Arc::new(EncodedSlice { hashes: hash_droplets(&droplets), droplets }))
-            .collect())
+        let hash_slice = |droplets: Vec<VerifiedDroplet>| {
+            let hashes = hash_droplets(&droplets);
+            context.store.check_key_manifest(pass.epoch, droplets[0].get_id().slice, &hashes)?;
+            Ok(Arc::new(EncodedSlice { droplets, hashes }))
+        };
+        slices.map(hash_slice).collect()
     }
 }
 

@@ -148,6 +148,10 @@ impl Retention {
         excluded_epochs.chain(estimated_epochs).for_each(|epochs| unproven_epochs.remove(epochs));
         self.is_limited_by_disk = false;
         self.restored_epochs = self.find_restored_epochs(node, peering, fetcher, &unproven_epochs);
+        for epochs in node.list_archived_epochs() {
+            unproven_epochs.remove(epochs.clone());
+            self.restored_epochs.remove(epochs);
+        }
         self.lost_raw_epochs = find_lost_raw_epochs(node, peering, fetcher);
         if unproven_epochs.is_empty() {
             self.clear_selection();

@@ -1,6 +1,7 @@
 //! Fetching sealed epochs, their slices and certificates, and delivering blocks to consumers.
 
 pub(crate) mod admission;
+pub(crate) mod archive_search;
 pub(crate) mod availability;
 pub(crate) mod certificates;
 mod fault_watch;

@@ -20,6 +20,7 @@ use self::demand::PeerDemand;
 use self::plan::Planner;
 use crate::durability::coverage::Coverage;
 use crate::durability::{Drain, Postponement, Pruner, Retention, Saver};
+use crate::history::archive_search::ArchiveSearch;
 use crate::history::availability::UnavailableWatch;
 use crate::history::certificates::Certificates;
 use crate::history::manifests::Manifests;
@@ -62,6 +63,7 @@ pub struct Protocol {
     fetcher: Fetcher,
     actions: Actions,
     announcer: Announcer,
+    archive_search: ArchiveSearch,
     bodies: BodyFetcher,
     certificates: Certificates,
     coverage: Coverage,
@@ -122,6 +124,7 @@ impl Protocol {
             slice,
             slice_draw_count: stored.slice_draw_count,
             slice_backlog: SliceBacklog::default(),
+            join_archived_epochs: Default::default(),
             proofs: Proofs::default(),
             config,
         };
@@ -133,6 +136,7 @@ impl Protocol {
             peering,
             fetcher,
             actions: Actions::default(),
+            archive_search: ArchiveSearch::default(),
             bodies: BodyFetcher::default(),
             certificates: Certificates::default(),
             demand: PeerDemand::default(),

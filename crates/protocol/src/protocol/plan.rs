@@ -146,6 +146,9 @@ impl Protocol {
             JoinCause::NotSaved => {
                 (JoinMethod::Wait, "no holder serves this slice id, and history is not known to be saved")
             }
+            JoinCause::AwaitsArchive => {
+                (JoinMethod::Wait, "history is signed as archived, and no archive is connected")
+            }
             JoinCause::Undecided if !join.get_deferred_epochs().is_empty() => return None,
             JoinCause::Undecided => (JoinMethod::Rebuild, "only the newest blocks are missing"),
         };

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use cistern_code::statement::Topic;
 use cistern_code::{DropletGraph, EpochSummary, SliceId};
 use rangemap::RangeSet;
 
@@ -21,6 +22,9 @@ pub(crate) struct NodeState {
     pub(crate) slice_draw_count: Option<u32>,
     pub(crate) slice_backlog: SliceBacklog,
     pub(crate) proofs: Proofs,
+    /// The epochs that were signed as archived at any time of the current join. The keys retract that once history is
+    /// saved, while slower joiners still depend on the archive.
+    pub(crate) join_archived_epochs: RangeSet<u64>,
 }
 
 impl NodeState {
@@ -32,6 +36,17 @@ impl NodeState {
     /// Whether the node may still discard its slices. Peers then count it as no holder.
     pub(crate) fn is_provisional(&self) -> bool {
         self.slice_draw_count.is_some()
+    }
+
+    /// The epochs that the manifest keys have signed as archived, and that this node has not found saved since.
+    pub(crate) fn list_archived_epochs(&self) -> RangeSet<u64> {
+        let inventory = self.local.get_inventory();
+        let attested_epochs =
+            inventory.statements.get_attested(Topic::Archived).union(&self.join_archived_epochs);
+        let unmarked_epochs = Vec::from_iter(
+            attested_epochs.flat_map(|epochs| inventory.saved_epochs.gaps(&epochs).collect::<Vec<_>>()),
+        );
+        unmarked_epochs.iter().flat_map(|epochs| self.proofs.estimated_epochs.gaps(epochs)).collect()
     }
 
     /// The size of the node's slices of `epochs`.

@@ -28,7 +28,7 @@ const MAX_PARTIAL_EPOCH_COUNT: usize = 4;
 /// An epoch counts only if its claims may save it within the subnet caps, since one host can claim any number of slices.
 ///
 /// While `needs.are_headers_pending`, the blocks may belong to a sealed epoch. The node would complete
-/// that one even within its disk reserve.
+/// that one even within its disk reserve, and instead of copying its slice from an archive.
 pub(super) fn may_fetch_unsealed(
     node: &NodeState,
     peering: &Peering,
@@ -38,6 +38,7 @@ pub(super) fn may_fetch_unsealed(
     let local = &node.local;
     let may_exceed_reserve = needs.are_headers_pending
         && !has_spare_room(node, fetcher, local.get_epoch_count(), &needs.raw_epochs);
+    let may_prevent_copy = needs.are_headers_pending && local.get_inventory().statements.can_attest();
     let waiting_epochs = (local.iter_partial_raw_epochs())
         .filter(|&epoch| !local.has_slice(epoch) && has_enough_droplets(node, fetcher, epoch))
         .filter(|&epoch| {
@@ -45,6 +46,7 @@ pub(super) fn may_fetch_unsealed(
         });
     local.get_inventory().raw_heights.overlaps(&local.get_unsealed_sync_heights())
         || !may_exceed_reserve
+            && !may_prevent_copy
             && waiting_epochs.take(MAX_PARTIAL_EPOCH_COUNT).count() < MAX_PARTIAL_EPOCH_COUNT
             && !is_join_budget_spent(node, peering, fetcher, needs)
 }

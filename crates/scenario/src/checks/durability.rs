@@ -65,6 +65,7 @@ impl DurabilityMonitor {
             host: plan.profile.address.ip(),
             is_honest: plan.group.is_honest(),
             can_pass_challenges: plan.group.inbound
+                && !plan.group.is_archive()
                 && !plan.profile.behaviors.iter().any(corrupts_every_sample),
             holdings: Holdings::default(),
             former_holdings: Vec::new(),

@@ -245,7 +245,7 @@ impl<'a> SupplyModel<'a> {
                 plan.group.is_honest() && (source.can_reach_undialable || !load.is_undialable_only);
             let relay_bytes = if can_relay { uplink_bytes.min(load.relay_bytes) } else { 0.0 };
             let mut joiner_bytes = max_bytes.min(uplink_bytes - relay_bytes);
-            if !(cut.has_forwarding && plan.group.is_joiner()) {
+            if !(cut.has_forwarding && plan.group.is_joiner() || plan.group.is_archive()) {
                 let has_old_tail = plan.group.is_joiner() && plan.held_block_count > 0;
                 let raw_bytes = if has_old_tail { joiner_bytes } else { joiner_bytes.min(load.raw_bytes) };
                 let droplet_bytes = (joiner_bytes - raw_bytes).min(unsent_slice_bytes);

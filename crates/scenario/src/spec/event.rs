@@ -46,6 +46,9 @@ pub enum Action {
     Kill,
     /// Sends `SIGKILL` and starts the node again.
     Restart,
+    /// Kills an archive and deletes its file. It waits until the archive has found history saved and all started
+    /// joiners have been ready, and so do the events and starts that are not earlier.
+    Retire,
     /// Sends `SIGSTOP`.
     Pause,
     /// Restarts the node with an empty data directory.

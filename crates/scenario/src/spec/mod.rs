@@ -224,7 +224,7 @@ pub struct GroupSpec {
     /// Whether the nodes get `--trust-clock`.
     #[serde(default)]
     pub trust_clock: bool,
-    /// The `--peer` addresses. Default: a few random nodes that are up, at least one of them honest.
+    /// The `--peer` addresses. Default: an archive that is up, or else a few random nodes that are, at least one of them honest.
     pub seed_peers: Option<SeedPeers>,
     /// A group with behaviors lies, and is not checked.
     #[serde(default)]
@@ -255,7 +255,12 @@ impl GroupSpec {
 
     /// Returns whether the nodes lack history when they first start.
     pub fn is_joiner(&self) -> bool {
-        self.state != InitialState::Stored
+        matches!(self.state, InitialState::Empty | InitialState::Behind(_))
+    }
+
+    /// Returns whether the node runs with `--archive`.
+    pub fn is_archive(&self) -> bool {
+        self.state == InitialState::Archive
     }
 }
 
@@ -269,6 +274,8 @@ fn get_true() -> bool {
 pub enum InitialState {
     /// All headers, a slice of every epoch of history, and the raw tail.
     Stored,
+    /// Nothing, beside a block stream of history and the tail, which the node serves with `--archive`.
+    Archive,
     /// Nothing.
     Empty,
     /// As `Stored`, without the tail and without the newest whole epochs, so that at least this size is lacked.

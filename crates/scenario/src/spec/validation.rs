@@ -130,6 +130,15 @@ fn validate_event(scenario: &Scenario, event: &EventSpec) -> Result<(), String> 
         "a link fault cannot select nodes of group {:?}, which share an address",
         group.name
     );
+    require!(
+        event.action != Action::Retire
+            || group.is_archive() && event.at_s.is_some() && event.duration_s.is_none(),
+        "retire takes a group with state = \"archive\", an at_s, and no duration_s"
+    );
+    require!(
+        !group.is_archive() || !matches!(event.action, Action::Wipe | Action::Damage),
+        "wipe and damage do not apply to an archive"
+    );
     let count = event.count.unwrap_or(group.count);
     require!(count <= group.count, "count is {count}, but group {:?} has {} nodes", group.name, group.count);
     Ok(())

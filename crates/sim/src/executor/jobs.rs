@@ -188,8 +188,11 @@ impl Executor {
                 epoch: proof.get_epoch(),
                 result: disk.and_then(|()| prune_epoch(context, proof.get_epoch())),
             },
-            Job::Serve { connection, id, request, .. } => {
+            Job::Serve { connection, id, request, group, .. } => {
                 let result = match disk {
+                    Ok(()) if let Some(result) = self.archive.serve_request(context, group, &request) => {
+                        result
+                    }
                     Ok(())
                         if let Request::Droplet { epoch, droplet } = request
                             && let Some(symbol) = droplet.get_symbol() =>
@@ -363,6 +366,8 @@ fn prune_epoch(context: &mut JobContext, epoch: u64) -> Result<(), LocalError> {
         return Err(LocalError(format!("epoch {epoch} has no slice")));
     }
     context.observer.unchecked_saved_epochs.push(epoch);
-    inventory.raw_heights.remove(context.world.chain.summaries[epoch as usize].get_heights());
+    if !inventory.archived_epochs.contains(&epoch) {
+        inventory.raw_heights.remove(context.world.chain.summaries[epoch as usize].get_heights());
+    }
     Ok(())
 }

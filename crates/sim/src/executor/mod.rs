@@ -14,6 +14,7 @@ use enum_map::{Enum, EnumMap};
 use rand::RngExt;
 
 pub use self::jobs::{JobContext, store_slice};
+use crate::archive::ArchiveServer;
 use crate::chain::Chain;
 use crate::manifests::CopyTable;
 use crate::raw_certificates::PublishedCertificates;
@@ -43,6 +44,7 @@ pub struct Executor {
     jobs: TimerQueue<Job>,
     decoders: BTreeMap<u64, Decoder>,
     copies: CopyTable,
+    archive: ArchiveServer,
     partial_bodies: BTreeMap<u64, PieceMask>,
     cached_symbols: BTreeSet<(u64, SymbolIndex)>,
     /// What the protocol last heard of the store.
@@ -59,6 +61,7 @@ impl Executor {
             jobs: TimerQueue::default(),
             decoders: BTreeMap::new(),
             copies: CopyTable::default(),
+            archive: ArchiveServer::new(),
             partial_bodies: BTreeMap::new(),
             cached_symbols: BTreeSet::new(),
             published_header_count: store.get_intact_count(),

@@ -6,6 +6,7 @@
 
 mod address;
 mod api;
+mod archive;
 mod cores;
 mod display;
 mod holdings;
@@ -113,6 +114,7 @@ fn run_in_directory(scenario: &Scenario, options: &RunOptions, directory: &Path)
     let addresses = AddressRange::reserve()?;
     let mut cores = CoreAllocator::new(addresses.get_run_index())?;
     let plans = plan::plan_nodes(scenario, &chain, &addresses, &mut cores, directory, &shared_directory)?;
+    archive::write_archives(&chain, &plans, &options.interrupt)?;
     let digests = setup::store_history(&chain, &plans, &[], &options.interrupt)?;
     let setup_s = start_time.elapsed().as_secs_f64();
 

@@ -232,6 +232,9 @@ impl Network {
         for seed in self.draw_seed_peers(node) {
             add_option("--peer", seed.to_string().into());
         }
+        if let Some(path) = plan.get_archive_path() {
+            add_option("--archive", path.into());
+        }
         if let Some(slice_id) = plan.slice_id {
             add_option("--slice-id", slice_id.to_string().into());
         }
@@ -279,6 +282,11 @@ impl Network {
             .filter(|(plan, _)| plan.group.inbound && !std::ptr::eq(*plan, &node.plan))
             .collect();
         candidates.shuffle(&mut rng);
+        if let Some((archive, _)) = candidates.iter().find(|(plan, is_up)| *is_up && plan.group.is_archive())
+            && node.plan.group.seed_peers.is_none()
+        {
+            return vec![archive.profile.address];
+        }
         candidates.sort_by_key(|(plan, is_up)| (!is_up).then_some(plan.start_s.is_some()));
 
         let counts = node.plan.group.seed_peers.unwrap_or(DEFAULT_SEED_PEERS);

@@ -45,7 +45,8 @@ pub fn store_history(
     remote_plans: &[NodePlan],
     interrupt: &StopFlag,
 ) -> Result<DropletDigests> {
-    let holders: Vec<&NodePlan> = plans.iter().filter(|plan| plan.held_block_count > 0).collect();
+    let holders: Vec<&NodePlan> =
+        plans.iter().filter(|plan| plan.held_block_count > 0 && !plan.group.is_archive()).collect();
     let mut epochs: Vec<EpochSummary> = chain.get_epochs().iter().map(|epoch| epoch.summary).collect();
     epochs.retain(|epoch| epoch.last_height < chain.get_history_block_count());
     let all_plans = Vec::from_iter(plans.iter().chain(remote_plans).filter(|plan| plan.held_block_count > 0));

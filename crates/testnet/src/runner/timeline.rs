@@ -14,6 +14,7 @@ use cistern_scenario::spec::{Action, EventSpec, Scenario};
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 
+use super::archive::{can_retire, retire_archive};
 use super::network::Network;
 use super::node::Node;
 use crate::checker::list_files;
@@ -64,8 +65,14 @@ impl<'a> Timeline<'a> {
     /// Does everything that is due at `now_s` and at the joiners' mean `progress`.
     pub fn advance_to(&mut self, now_s: f64, progress: f64) -> Result<()> {
         let is_due = |time_s: Option<f64>| time_s.is_some_and(|time_s| time_s <= now_s);
-        let is_triggered =
-            |spec: &EventSpec| is_due(spec.at_s) || spec.at_progress.is_some_and(|at| at <= progress);
+        let retirements = self.pending_events.iter().filter(|(_, spec)| spec.action == Action::Retire);
+        let blocked_from_s = (retirements.filter_map(|(_, spec)| spec.at_s))
+            .filter(|&at_s| at_s <= now_s && !can_retire(self.network))
+            .fold(f64::INFINITY, f64::min);
+        let can_start = |time_s: f64| time_s <= now_s && time_s < blocked_from_s;
+        let is_triggered = |spec: &EventSpec| {
+            spec.at_s.is_some_and(can_start) || spec.at_progress.is_some_and(|at| at <= progress)
+        };
         // Events precede starts, so that a joiner's seed peers are up after the events of the same instant.
         while let Some(position) = self.pending_events.iter().position(|(_, spec)| is_triggered(spec)) {
             let (event_index, spec) = self.pending_events.remove(position);
@@ -75,7 +82,7 @@ impl<'a> Timeline<'a> {
             let event = self.active_events.remove(position);
             self.undo_event(&event)?;
         }
-        for (_, node) in self.pending_starts.extract_if(.., |(start_s, _)| *start_s <= now_s) {
+        for (_, node) in self.pending_starts.extract_if(.., |(start_s, _)| can_start(*start_s)) {
             self.network.start_node(node)?;
         }
         Ok(())
@@ -100,6 +107,7 @@ impl<'a> Timeline<'a> {
         for node in &nodes {
             match spec.action {
                 Action::Kill | Action::Restart => {}
+                Action::Retire => retire_archive(network, node)?,
                 Action::Pause => network.set_paused(node, true)?,
                 Action::Wipe | Action::Damage => {
                     let (data_directory, mut state) = (node.plan.get_data_directory(), node.state.lock());
@@ -132,6 +140,7 @@ impl<'a> Timeline<'a> {
                 Action::Kill | Action::Restart | Action::Wipe | Action::Damage => {
                     self.network.start_node(node)?
                 }
+                Action::Retire => {}
                 Action::Pause => self.network.set_paused(node, false)?,
                 Action::Throttle | Action::Isolate | Action::Partition => {
                     let mut state = node.state.lock();

@@ -428,6 +428,7 @@ impl Coverage {
         let (audited_epochs, is_saved) = (audit.epoch..audit.epoch + 1, saved_epochs.contains(&audit.epoch));
         let has_permanent_holders = audit.has_enough_permanent_holders(node, peering, fetcher);
         if has_permanent_holders {
+            self.repairer.once_estimated_epochs.extend(saved_epochs.iter().cloned());
             node.proofs.estimated_epochs.extend(saved_epochs);
         }
         if !is_saved {

@@ -33,6 +33,8 @@ struct Repair {
 pub(crate) struct Repairer {
     /// The epochs to repair before the next audit.
     queue: RangeSet<u64>,
+    /// The epochs that any audit since the node's start has estimated to be saved.
+    pub(super) once_estimated_epochs: RangeSet<u64>,
     /// The queue is taken in ascending order from this epoch on, and then from its start.
     first_epoch: u64,
     repair: Option<Repair>,
@@ -104,7 +106,22 @@ impl Repairer {
         self.queue = &low_epochs & &local.get_inventory().slice_epochs;
         let excluded = local.get_inventory().repair_epochs.union(local.get_raw_epochs());
         excluded.for_each(|range| self.queue.remove(range));
+        self.queue = &self.queue & &self.list_once_saved_epochs(node, summary);
         self.first_epoch = summary.epoch;
+    }
+
+    /// History that was never saved is still raw or in an archive, and needs holders rather than repair droplets.
+    ///
+    /// Estimates do not outlast a restart, so a mark stands for the earlier epochs too, unless those are archived. A node
+    /// that has joined after a loss has no mark, and follows the peers that hold repair droplets.
+    fn list_once_saved_epochs(&self, node: &NodeState, summary: &AuditSummary) -> RangeSet<u64> {
+        let marked_end = match summary.repair_droplet_count {
+            0 => node.local.get_inventory().saved_epochs.last().map_or(0, |epochs| epochs.end),
+            _ => node.local.get_epoch_count(),
+        };
+        let mut epochs = self.once_estimated_epochs.clone();
+        epochs.extend(node.list_archived_epochs().gaps(&(0..marked_end)));
+        epochs
     }
 
     /// Starts the next repair if the rate limit allows it.

@@ -210,8 +210,10 @@ pub(super) fn iter_unconfirmed_epochs(node: &NodeState) -> impl Iterator<Item = 
     unsaved.into_iter().flat_map(|epochs| local.get_complete_raw_epochs().gaps(&epochs).collect::<Vec<_>>())
 }
 
+/// Archived epochs need none: their archive challenges the holders, and retracts its statement once they suffice.
 fn needs_early_audit(node: &NodeState) -> bool {
-    let unconfirmed_epochs = Vec::from_iter(iter_unconfirmed_epochs(node));
+    let mut unconfirmed_epochs = RangeSet::from_iter(iter_unconfirmed_epochs(node));
+    node.list_archived_epochs().into_iter().for_each(|epochs| unconfirmed_epochs.remove(epochs));
     let epoch_count: u64 = unconfirmed_epochs.iter().map(|epochs| epochs.end - epochs.start).sum();
     (1..=MAX_EARLY_EPOCH_COUNT).contains(&epoch_count)
         || unconfirmed_epochs.iter().any(|epochs| node.proofs.estimated_epochs.gaps(epochs).next().is_some())

@@ -89,9 +89,12 @@ impl Attempt {
             || (is_stalled || offered.is_empty()) && !has_searched
             || self.search_ended_at.is_none_or(|ended_at| now >= ended_at + interval)
         {
+            // An id that an archive supplies rarely has a holder, so probes would only cost handshakes.
+            let is_archived = !(needed & &node.list_archived_epochs()).is_empty();
             let (NodeState { slice, config, .. }, peers) = (node, &fetcher.peers);
             let search = self.search.get_or_insert_with(|| HolderSearch::new(now, *slice));
-            search.max_request_count = config.peering.idle_outbound_count + probe_count as usize;
+            search.max_request_count =
+                config.peering.idle_outbound_count + if is_archived { 0 } else { probe_count as usize };
             let is_idle = |connection| peers.get(connection).is_some_and(|peer| peer.is_idle());
             if peering.poll_search(now, search, is_idle, actions) {
                 (self.search, self.search_ended_at) = (None, Some(now));

@@ -14,6 +14,7 @@ use rangemap::RangeSet;
 use super::attempt::{Attempt, are_holders_slow};
 use super::copy::Copier;
 use super::stall::StallWatch;
+use super::statements::list_unfetched_indices;
 use super::sync::{find_offered_manifests, request_manifests};
 use crate::fetch::Requester;
 use crate::history::slices::{SliceKeeper, are_ids_scarce, has_draw_left};
@@ -41,6 +42,8 @@ const LIMITED_DISCOVERY_TIME: Duration = Duration::from_secs(10);
 const DISCARD_BYTES_PER_S: u64 = 12_500_000;
 /// An archive serves its clients in turns, so its offers count for this much longer.
 const ARCHIVE_GRACE_TIME: Duration = Duration::from_secs(120);
+/// Before it rebuilds archived epochs, a node waits this long for the archive, and then as long as that would take.
+const ARCHIVE_OUTAGE_TIME: Duration = Duration::from_mins(10);
 /// The delay after an audit that has not found history saved. It doubles up to the periodic audits' interval.
 const MIN_AUDIT_DELAY: Duration = Duration::from_secs(60);
 
@@ -57,6 +60,7 @@ pub(crate) enum JoinCause {
     HoldersFailed,
     /// The holders have failed, and the node cannot discard its slices or rebuild before it finds history saved.
     NotSaved,
+    AwaitsArchive,
 }
 
 #[derive(Debug, Default)]
@@ -88,6 +92,11 @@ impl SliceJoin {
     /// The missing slices that a rebuild must leave alone for now.
     pub(crate) fn get_deferred_epochs(&self) -> &RangeSet<u64> {
         &self.deferred_epochs
+    }
+
+    /// Whether the statement that `epoch` is archived may still arrive. One raw body would then prevent its copy.
+    pub(crate) fn may_be_archived(&self, node: &NodeState, epoch: u64) -> bool {
+        node.local.get_inventory().statements.can_attest() && self.deferred_epochs.contains(&epoch)
     }
 
     /// The verified droplets of the slices that are not stored yet.
@@ -220,7 +229,7 @@ impl SliceJoin {
                     return;
                 }
                 // Only a dial shows that the owner of a record has left. The rebuild that follows needs these peers.
-                if peering.has_undialed_addresses(node.now) {
+                if !is_archived && peering.has_undialed_addresses(node.now) {
                     return peering.dial_untried_addresses(node.now, actions);
                 }
             }
@@ -254,6 +263,7 @@ impl SliceJoin {
         if !has_timed_out(node, fetcher, waiting_since, COMMON_MANIFEST_TIMEOUT) {
             let attested_epochs = node.local.get_inventory().statements.get_attested(Topic::Manifest);
             epochs.extend(attested_epochs.union(&find_common_manifests(fetcher)));
+            epochs.extend(list_unfetched_indices(node, fetcher, Topic::Archived));
         }
         if !has_timed_out(node, fetcher, waiting_since, MANIFEST_TIMEOUT) {
             epochs.extend(find_offered_manifests(node, fetcher));
@@ -294,7 +304,10 @@ impl SliceJoin {
         }
         let archived_epochs = find_archived_epochs(node, needed);
         let mut grace_time = Duration::from_secs(discarded_bytes / DISCARD_BYTES_PER_S);
-        if !(&archived_epochs & &offered).is_empty() {
+        if !archived_epochs.is_empty() && !can_redraw {
+            let rebuild_s = local.count_body_bytes(&archived_epochs) / DISCARD_BYTES_PER_S;
+            grace_time += ARCHIVE_OUTAGE_TIME + Duration::from_secs(rebuild_s);
+        } else if !(&archived_epochs & &offered).is_empty() {
             grace_time += ARCHIVE_GRACE_TIME;
         }
         attempt.review(
@@ -322,6 +335,8 @@ impl SliceJoin {
         if !attempt.has_failed || slices.is_id_changing() {
             if !offered.is_empty() {
                 self.cause = JoinCause::HoldersServe;
+            } else if !archived_epochs.is_empty() && attempt.search_count > 0 {
+                self.cause = JoinCause::AwaitsArchive;
             }
             return self.certified_epochs.clone();
         }
@@ -372,7 +387,7 @@ fn find_unsaved_epochs(node: &NodeState, epochs: &RangeSet<u64>) -> RangeSet<u64
 
 /// Those of `epochs` that only an archive may have. The node waits for it, since a rebuild could not succeed.
 fn find_archived_epochs(node: &NodeState, epochs: &RangeSet<u64>) -> RangeSet<u64> {
-    find_unsaved_epochs(node, &(epochs & node.local.get_inventory().statements.get_attested(Topic::Archived)))
+    epochs & &node.list_archived_epochs()
 }
 
 /// Whether a rebuild of `epochs` downloads no more than a copy of a whole slice.

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use cistern_code::certificates::get_interval;
 use cistern_code::statement::{MAX_STATEMENT_BYTES, PageId, Topic};
+use rangemap::RangeSet;
 
 use crate::fetch::{Need, Priority, Requester};
 use crate::state::fetcher::Fetcher;
@@ -70,6 +71,15 @@ impl StatementSync {
             ));
         }
     }
+}
+
+/// The indices of the statements on `topic` that peers other than suspects claim, and that this node lacks.
+pub(crate) fn list_unfetched_indices(node: &NodeState, fetcher: &Fetcher, topic: Topic) -> RangeSet<u64> {
+    let peers = fetcher.peers.iter().filter(|(_, peer)| !peer.is_suspect());
+    (peers.flat_map(|(_, peer)| &peer.key_claims.statements))
+        .filter(|claim| claim.topic == topic && is_ahead(node, claim))
+        .flat_map(|claim| claim.signed.indices.iter().cloned())
+        .collect()
 }
 
 fn is_ahead(node: &NodeState, StatementClaim { key, topic, signed }: &StatementClaim) -> bool {

@@ -7,6 +7,7 @@ use crate::state::repair_lists::request_repair_lists;
 impl Protocol {
     pub(super) fn select_epochs(&mut self) {
         let Self { node, peering, fetcher, actions, .. } = self;
+        self.archive_search.poll(node, peering, fetcher, actions, self.retention.has_joined);
         self.streams.mark_slow_consumers(node);
         let deferred_epochs = self.manifests.join.get_deferred_epochs();
         let (audited_count, output_heights) =
@@ -46,7 +47,8 @@ impl Protocol {
         if (is_awaited || !self.needs.is_any_urgent(&self.needs.coded_epochs))
             && !self.needs.is_any_urgent(&self.needs.raw_epochs)
         {
-            let epoch = self.retention.find_next_epoch(node);
+            let epoch = (self.retention.find_next_epoch(node))
+                .filter(|&epoch| !self.manifests.join.may_be_archived(node, epoch));
             self.needs.raw_epochs.extend(epoch.filter(|epoch| !self.needs.raw_epochs.contains(epoch)));
         }
         let epochs = self.needs.coded_epochs.iter().copied().filter(|&epoch| self.rebuild.has_fetch(epoch));

@@ -81,6 +81,7 @@ pub fn validate_for_hosts(scenario: &Scenario) -> Result<()> {
     let mut behaviors = scenario.groups.iter().flat_map(|group| &group.behaviors);
     let unsupported_keys = [
         ("[[event]]", !scenario.events.is_empty()),
+        ("state = \"archive\"", scenario.groups.iter().any(|group| group.is_archive())),
         ("[churn]", scenario.churn.is_some()),
         ("after_progress", behaviors.any(|behavior| behavior.after_progress.get_max() > 0.0)),
     ];
