@@ -71,6 +71,18 @@ impl ClientOptions {
         body.read_json().with_context(|| format!("the response to {path} is not that of a Cistern node"))
     }
 
+    /// Posts `bytes`, and returns the status and the JSON body of any response.
+    pub(crate) fn post_bytes<Reply: DeserializeOwned>(
+        &self,
+        path: &str,
+        bytes: &[u8],
+    ) -> Result<(StatusCode, Reply)> {
+        let (url, mut response) =
+            self.fetch_response(path, Some(self.get_timeout()), |agent, url| agent.post(url).send(bytes))?;
+        let reply = response.body_mut().read_json().with_context(|| format!("{url} is not a Cistern API"))?;
+        Ok((response.status(), reply))
+    }
+
     pub(crate) fn send_delete(&self, path: &str) -> Result<()> {
         self.send_request(path, Some(self.get_timeout()), |agent, url| agent.delete(url).call()).map(drop)
     }
@@ -85,6 +97,20 @@ impl ClientOptions {
         timeout: Option<Duration>,
         send: impl FnOnce(&Agent, &str) -> Result<Response<Body>, ureq::Error>,
     ) -> Result<Body> {
+        let (url, response) = self.fetch_response(path, timeout, send)?;
+        match response.status() {
+            StatusCode::OK => Ok(response.into_body()),
+            status_code => Err(read_error(&url, status_code, response.into_body())),
+        }
+    }
+
+    /// Returns the URL, and the response of any status.
+    fn fetch_response(
+        &self,
+        path: &str,
+        timeout: Option<Duration>,
+        send: impl FnOnce(&Agent, &str) -> Result<Response<Body>, ureq::Error>,
+    ) -> Result<(String, Response<Body>)> {
         let scheme = if self.api.contains("://") { "" } else { "http://" };
         let url = format!("{scheme}{}{path}", self.api.trim_end_matches('/'));
         // The request goes only to the address that the operator named: no proxy and no redirect.
@@ -106,10 +132,7 @@ impl ClientOptions {
         };
         let response = send(&agent, &url)
             .with_context(|| format!("no response from a node's API at {} (see --api)", self.api))?;
-        match response.status() {
-            StatusCode::OK => Ok(response.into_body()),
-            status_code => Err(read_error(&url, status_code, response.into_body())),
-        }
+        Ok((url, response))
     }
 }
 

@@ -93,6 +93,9 @@ enum Command {
     InitNetwork(init::InitOptions),
     /// Print the `[certificates]` table of a genesis file for block streams, or for a directory with all certificates
     CertificateSchedule(commands::certificate_schedule::ScheduleOptions),
+    /// Store a CometBFT chain
+    #[command(subcommand)]
+    Cometbft(commands::cometbft::CometbftCommand),
     /// Write a shell completion script to standard output
     Completions {
         /// The shell that will load the script
@@ -191,6 +194,7 @@ fn run_command(matches: &ArgMatches, hooks: NodeHooks) -> Result<()> {
         Command::GenerateKey(options) => init::write_key_file(&options),
         Command::InitNetwork(options) => init::init_network(&options),
         Command::CertificateSchedule(options) => commands::certificate_schedule::print_schedule(options),
+        Command::Cometbft(command) => commands::cometbft::run_command(&command),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Arguments::command(), "cistern", &mut script);

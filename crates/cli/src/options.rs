@@ -17,6 +17,7 @@ use serde::Deserialize;
 use serde::de::value::{self, StrDeserializer};
 
 use crate::UsageError;
+use crate::commands::cometbft::RpcListener;
 use crate::genesis::read_genesis;
 use crate::input::read_text_file;
 use crate::keys::{deserialize_key_paths, read_secret_key};
@@ -194,6 +195,14 @@ pub(crate) struct NodeOptions {
     /// The bound on the body of POST /v1/blocks [default: 256MiB]
     #[arg(long, value_name = "SIZE", help_heading = "HTTP API")]
     api_request_limit: Option<Size>,
+
+    /// For `node` on a CometBFT chain: the IP:PORT of a read-only CometBFT RPC [default: none]
+    #[arg(long, value_name = "ADDRESS", help_heading = "HTTP API")]
+    cometbft_rpc: Option<SocketAddr>,
+
+    /// The calls a second that all clients of --cometbft-rpc share [default: 200]
+    #[arg(long, value_name = "COUNT", help_heading = "HTTP API")]
+    cometbft_rpc_limit: Option<NonZeroU32>,
 }
 
 impl NodeOptions {
@@ -308,6 +317,11 @@ impl NodeOptions {
             (true, false) => Ok(self),
             (false, _) => Ok(Self { peers, ..self }),
         }
+    }
+
+    pub(crate) fn create_rpc_listener(&self) -> Result<Option<RpcListener>> {
+        let path = require_path(&self.genesis, "genesis")?;
+        self.cometbft_rpc.map(|address| RpcListener::new(address, self.cometbft_rpc_limit, path)).transpose()
     }
 
     pub(crate) fn create_api_config(&self) -> ApiConfig {

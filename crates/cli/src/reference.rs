@@ -37,8 +37,12 @@ fn generate_reference() -> String {
     let mut page = String::new();
     let mut listed_items = HashSet::new();
     let mut previous_command: Option<(&str, Vec<String>)> = None;
-    for command in root.get_subcommands() {
-        let name = command.get_name();
+    let commands = root.get_subcommands().flat_map(|command| match command.has_subcommands() {
+        true => command.get_subcommands().collect(),
+        false => vec![command],
+    });
+    for command in commands {
+        let name = command.get_bin_name().unwrap().trim_start_matches("cistern ");
         page += &format!("\n## `{name}`\n\n{}.\n", command.get_about().unwrap());
         let arguments = command.get_arguments().filter(|argument| !argument.is_global_set());
         let (new, shared): (Vec<_>, Vec<_>) =

@@ -50,7 +50,9 @@ impl CodingParameters {
 pub enum GenesisError {
     #[error("{0}")]
     Syntax(toml::de::Error),
-    #[error("unknown ledger {name:?}; the built-in ledgers are \"standard\", \"reference\" and \"rotating\"")]
+    #[error(
+        "unknown ledger {name:?}; the built-in ledgers are \"standard\", \"reference\" and \"rotating\", and the cistern command also has \"cometbft\""
+    )]
     UnknownLedger { name: String },
     #[error("{key} is 0; expected at least 1")]
     ZeroValue { key: &'static str },

@@ -3,6 +3,7 @@
 pub(crate) mod census;
 pub(crate) mod certificate_schedule;
 pub(crate) mod clear_fork;
+pub(crate) mod cometbft;
 pub(crate) mod coverage;
 pub(crate) mod drain;
 pub(crate) mod import;

@@ -73,7 +73,14 @@ pub(crate) fn run_node(mut options: NodeOptions, hooks: NodeHooks) -> Result<()>
     let runner =
         NodeRunner { config, hooks, api_address: options.api, api_config: options.create_api_config() };
     let NodeConfig { data_directory, genesis, output, .. } = &runner.config;
-    while let Err(error) = runner.clone().run_until(log_health) {
+    let rpc_listener = options.create_rpc_listener()?;
+    let run_tasks = async |node: NodeHandle| match &rpc_listener {
+        Some(listener) => {
+            tokio::try_join!(listener.serve_node(node.clone()), log_health(node)).map(|(never, _)| never)
+        }
+        None => log_health(node).await,
+    };
+    while let Err(error) = runner.clone().run_until(run_tasks) {
         let durable_header_count = match error.downcast_ref() {
             Some(&NodeError::Store(StoreError::DirectoryDetached { durable_header_count, .. })) => {
                 durable_header_count

@@ -5,6 +5,7 @@ mod archive;
 mod census;
 mod certificate_schedule;
 mod certificates;
+mod cometbft;
 mod compatibility;
 mod completions;
 mod config;

@@ -62,7 +62,7 @@ impl Process {
         wait_until(|| self.child.try_wait().unwrap()).code()
     }
 
-    fn read_log(&self) -> String {
+    pub fn read_log(&self) -> String {
         fs::read_to_string(self.log_file.path()).unwrap()
     }
 

@@ -1,0 +1,203 @@
+//! `cistern cometbft`, and the RPC listener of `cistern node`. All heights here are the chain's own.
+
+mod feed;
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::num::{NonZeroU32, NonZeroU64};
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use cistern_cometbft::{Converter, GenesisFile, GenesisOptions, RpcClient, SourceError};
+use cistern_node::NodeHandle;
+
+use super::write_output;
+use crate::UsageError;
+use crate::genesis::read_genesis_text;
+use crate::units::Size;
+
+/// The records that are posted or written at once.
+const BATCH_BYTES: usize = 16 << 20;
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// `export` gives up once its source has failed for this long.
+const EXPORT_TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(Debug, clap::Subcommand)]
+pub(crate) enum CometbftCommand {
+    /// Print a Cistern genesis file for the chain of a CometBFT node that you trust
+    Genesis(GenesisFlags),
+    /// Post the chain's blocks to a Cistern node from where that node stands, and follow the tip
+    Feed(feed::FeedOptions),
+    /// Write the chain's blocks to standard output as a block stream, for `import` and `--archive`
+    Export(ExportOptions),
+}
+
+#[derive(Debug, clap::Args)]
+struct SourceOptions {
+    /// The CometBFT node's RPC, as HOST:PORT or as an http:// URL
+    #[arg(long, value_name = "URL")]
+    rpc: String,
+}
+
+impl SourceOptions {
+    fn create_client(&self) -> Result<RpcClient, UsageError> {
+        RpcClient::new(&self.rpc).map_err(|error| UsageError(error.to_string()))
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct GenesisFlags {
+    #[command(flatten)]
+    source: SourceOptions,
+
+    /// The first block that the network stores [default: the chain's initial_height]
+    #[arg(long, value_name = "HEIGHT")]
+    first_height: Option<NonZeroU64>,
+
+    /// The expected time between two blocks [default: the mean of the newest 1,000]
+    #[arg(long, value_name = "MILLISECONDS")]
+    block_interval_ms: Option<u64>,
+
+    /// The largest block that the chain will ever have [default: 21MiB, or the chain's initial limit if it is more]
+    #[arg(long, value_name = "SIZE")]
+    max_block_bytes: Option<Size>,
+
+    /// The most validators that the chain will ever have [default: 300, or twice the first count if it is more]
+    #[arg(long, value_name = "COUNT")]
+    max_validator_count: Option<u16>,
+
+    /// Pin the block at this height, which defends joiners against retired validators
+    #[arg(long, value_name = "HEIGHT")]
+    pin_height: Option<u64>,
+}
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct ExportOptions {
+    #[command(flatten)]
+    source: SourceOptions,
+
+    /// The first block that the network stores [default: the chain's initial_height]
+    #[arg(long, value_name = "HEIGHT")]
+    first_height: Option<NonZeroU64>,
+
+    /// The first block to write, to continue an earlier stream [default: --first-height]
+    #[arg(long, value_name = "HEIGHT")]
+    from_height: Option<u64>,
+
+    /// The last block to write [default: the present tip]
+    #[arg(long, value_name = "HEIGHT")]
+    until_height: Option<u64>,
+}
+
+pub(crate) fn run_command(command: &CometbftCommand) -> Result<()> {
+    match command {
+        CometbftCommand::Genesis(flags) => print_genesis(flags),
+        CometbftCommand::Feed(options) => feed::feed_node(options),
+        CometbftCommand::Export(options) => export_blocks(options),
+    }
+}
+
+fn print_genesis(flags: &GenesisFlags) -> Result<()> {
+    let max_block_bytes = flags.max_block_bytes.map(|size| u32::try_from(size.byte_count)).transpose();
+    let options = GenesisOptions {
+        first_height: flags.first_height.map(NonZeroU64::get),
+        block_interval_ms: flags.block_interval_ms,
+        max_block_bytes: max_block_bytes
+            .map_err(|_| UsageError("--max-block-bytes must be below 4GiB".into()))?,
+        max_validator_count: flags.max_validator_count,
+        pin_height: flags.pin_height,
+    };
+    let mut file = GenesisFile::fetch(&flags.source.create_client()?, options)?;
+    // Manifest keys can be added later, and larger epochs cannot.
+    while cistern_code::check_manifest_size(&file.build_genesis()?).is_err() {
+        file.coding.epoch_bytes *= 2;
+        cistern_code::validate_coding(&file.build_genesis()?)
+            .context("no epoch size has room for manifests; lower --max-validator-count")?;
+    }
+    write_output(file.to_toml().as_bytes())
+}
+
+/// The delay before the next attempt, which doubles with each failure.
+#[derive(Default)]
+struct Backoff {
+    delay: Duration,
+    failing_since: Option<Instant>,
+}
+
+impl Backoff {
+    /// Logs `cause` and sleeps. Returns the time since the first failure.
+    fn wait_after_failure(&mut self, cause: &str) -> Duration {
+        self.delay = (self.delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        tracing::warn!("{}; retrying in {:?}", super::status::escape_control_characters(cause), self.delay);
+        let failing_since = *self.failing_since.get_or_insert_with(Instant::now);
+        std::thread::sleep(self.delay);
+        failing_since.elapsed()
+    }
+}
+
+fn export_blocks(options: &ExportOptions) -> Result<()> {
+    let client = options.source.create_client()?;
+    let first_height = match options.first_height {
+        Some(height) => height.get(),
+        None => client.fetch_initial_values()?.0,
+    };
+    let latest_height = client.fetch_latest_height()?;
+    let (from_height, until_height) =
+        (options.from_height.unwrap_or(first_height), options.until_height.unwrap_or(latest_height));
+    ensure!(
+        [first_height, from_height, until_height, latest_height].is_sorted(),
+        UsageError(format!(
+            "heights {from_height} to {until_height} are not a part of the chain's, {first_height} to {latest_height}"
+        ))
+    );
+    let mut converter = Converter::start(&client, first_height, from_height)?;
+    let (mut records, mut backoff) = (Vec::new(), Backoff::default());
+    while converter.get_next_height() <= until_height {
+        let result = converter.write_records(&client, until_height + 1, (BATCH_BYTES, false), &mut records);
+        write_output(&records)?;
+        records.clear();
+        match result {
+            Ok(()) => backoff = Backoff::default(),
+            Err(SourceError::Unavailable(cause)) if backoff.wait_after_failure(&cause) < EXPORT_TIMEOUT => {}
+            Err(error) => {
+                let height = converter.get_next_height();
+                return Err(error)
+                    .context(format!("the stream is incomplete; append to it with --from-height {height}"));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The settings of `--cometbft-rpc`.
+pub(crate) struct RpcListener {
+    address: SocketAddr,
+    calls_per_s: NonZeroU32,
+    file: GenesisFile,
+}
+
+impl RpcListener {
+    pub(crate) fn new(
+        address: SocketAddr,
+        calls_per_s: Option<NonZeroU32>,
+        genesis_path: &Path,
+    ) -> Result<Self> {
+        let file = GenesisFile::parse(&read_genesis_text(genesis_path)?)?.ok_or_else(|| {
+            UsageError("--cometbft-rpc needs a genesis file with ledger = \"cometbft\"".into())
+        })?;
+        Ok(Self {
+            address,
+            calls_per_s: calls_per_s.unwrap_or(cistern_cometbft::rpc::DEFAULT_CALLS_PER_S),
+            file,
+        })
+    }
+
+    pub(crate) async fn serve_node(&self, node: NodeHandle) -> Result<Infallible> {
+        let listener = (tokio::net::TcpListener::bind(self.address).await)
+            .with_context(|| format!("cannot listen on {} (see --cometbft-rpc)", self.address))?;
+        tracing::info!(cometbft_rpc = %listener.local_addr()?, "serving CometBFT's RPC");
+        Ok(cistern_cometbft::rpc::serve_rpc(listener, node, &self.file, self.calls_per_s).await?)
+    }
+}

@@ -1,0 +1,313 @@
+//! `cistern cometbft` and `--cometbft-rpc`, with a mock of a CometBFT node.
+
+use std::collections::HashMap;
+use std::io::{BufRead, BufReader, Write};
+use std::net::{SocketAddr, TcpListener};
+use std::process::Command;
+use std::sync::{Arc, Mutex};
+
+use base64::prelude::*;
+use cistern_cometbft::{ChainBuilder, Source, SourceError, encode_block};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::support::{Process, RunningNode, Workspace, run_expecting, wait_until};
+
+const FIRST_HEIGHT: u64 = 5000;
+
+/// Answers each request with what `respond` returns for its target, or closes the connection for `None`.
+fn start_server(respond: impl Fn(&str) -> Option<Value> + Send + 'static) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        for mut socket in listener.incoming().flatten() {
+            let lines = Vec::from_iter(
+                BufReader::new(&socket).lines().map_while(Result::ok).take_while(|line| !line.is_empty()),
+            );
+            if let Some(body) = lines.first().and_then(|line| respond(line.split(' ').nth(1)?)) {
+                _ = socket
+                    .write_all(format!("HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{body}").as_bytes());
+            }
+        }
+    });
+    address
+}
+
+struct MockChain {
+    builder: ChainBuilder,
+    is_running: bool,
+}
+
+impl MockChain {
+    /// Appends blocks up to `last_height`. Every second one changes the power of one of 120 validators.
+    fn extend_chain(&mut self, last_height: u64) {
+        for height in self.builder.get_next_height()..=last_height {
+            let mut powers = [1000; 120];
+            powers[height as usize / 2 % 120] += height / 2;
+            self.builder.append_block(
+                height * 1000,
+                vec![vec![height as u8; height as usize % 3 * 40_000]],
+                Some(&powers),
+            );
+        }
+    }
+
+    fn get_result(&self, target: &str) -> Result<Value, SourceError> {
+        let get_number = |name: &str| {
+            target.split(['?', '&']).find_map(|entry| entry.strip_prefix(name)?.parse::<u64>().ok())
+        };
+        let height = get_number("height=").unwrap_or(0);
+        Ok(match target.split('?').next().unwrap() {
+            "/genesis" => {
+                json!({ "genesis": { "initial_height": "5000", "consensus_params": { "block": { "max_bytes": "2000000" } } } })
+            }
+            "/status" => {
+                json!({ "sync_info": { "latest_block_height": (self.builder.get_next_height() - 1).to_string() } })
+            }
+            "/block" => {
+                let (block_id, block) = self.builder.fetch_block(height)?;
+                json!({ "block_id": block_id, "block": encode_block(block).unwrap() })
+            }
+            "/commit" => {
+                let (header, commit) = self.builder.fetch_commit(height)?;
+                json!({ "signed_header": { "header": header, "commit": commit } })
+            }
+            _ => {
+                let set = self.builder.fetch_validators(height)?;
+                let page =
+                    set.get_validators().chunks(100).nth(get_number("page=").unwrap() as usize - 1).unwrap();
+                let validators = Vec::from_iter(page.iter().map(|validator| {
+                    let key = json!({ "type": "tendermint/PubKeyEd25519", "value": BASE64_STANDARD.encode(validator.public_key) });
+                    json!({ "pub_key": key, "voting_power": validator.power.to_string(), "proposer_priority": "0" })
+                }));
+                json!({ "validators": validators, "total": set.get_validators().len().to_string() })
+            }
+        })
+    }
+}
+
+/// Serves a chain up to `last_height`, and writes its genesis file as `comet.toml`.
+fn start_chain(workspace: &Workspace, last_height: u64) -> (Arc<Mutex<MockChain>>, SocketAddr) {
+    let chain = Arc::new(Mutex::new(MockChain {
+        builder: ChainBuilder::new(FIRST_HEIGHT, &[1000; 120]),
+        is_running: true,
+    }));
+    chain.lock().unwrap().extend_chain(last_height);
+    let served_chain = chain.clone();
+    let address = start_server(move |target| {
+        let chain = served_chain.lock().unwrap();
+        chain.is_running.then(|| match chain.get_result(target) {
+            Ok(result) => json!({ "result": result }),
+            Err(SourceError::Pruned { height, lowest_height }) => {
+                json!({ "error": { "data": format!("height {height} is not available, lowest height is {lowest_height}") } })
+            }
+            Err(error) => json!({ "error": { "data": error.to_string() } }),
+        })
+    });
+    write_genesis(workspace, address);
+    (chain, address)
+}
+
+fn write_genesis(workspace: &Workspace, source: SocketAddr) {
+    let text = run_expecting(
+        &mut workspace.create_command(&format!("cometbft genesis --rpc http://{source}")),
+        0,
+        "",
+    );
+    workspace.write_file("comet.toml", text);
+}
+
+fn start_node(workspace: &Workspace, flags: &str) -> RunningNode {
+    RunningNode::start(
+        workspace
+            .create_node_command(&format!("node --genesis comet.toml --cometbft-rpc 127.0.0.1:0 {flags}")),
+    )
+}
+
+fn create_feed_command(
+    workspace: &Workspace,
+    source: SocketAddr,
+    node: &RunningNode,
+    last_height: u64,
+) -> Command {
+    workspace.create_command(&format!(
+        "cometbft feed --rpc {source} --api {} --until-height {last_height}",
+        node.api_address
+    ))
+}
+
+/// Sends `target` to the RPC of `node`, with `body` as a POST.
+fn call_rpc(node: &RunningNode, target: &str, body: Option<Value>) -> Value {
+    let address =
+        wait_until(|| Some(node.read_log().split_once("cometbft_rpc=")?.1.split_once('\n')?.0.to_owned()));
+    let agent =
+        ureq::Agent::from(ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build());
+    let url = format!("http://{address}{target}");
+    let response = body.map_or_else(|| agent.get(&url).call(), |body| agent.post(&url).send_json(body));
+    response.unwrap().body_mut().read_json().unwrap()
+}
+
+/// Feeds one node, and returns a second one that has its blocks.
+fn replicate_chain(workspace: &Workspace, source: SocketAddr, last_height: u64) -> [RunningNode; 2] {
+    let first = start_node(workspace, "--data-dir first");
+    run_expecting(&mut create_feed_command(workspace, source, &first, last_height), 0, "");
+    let second = start_node(workspace, &format!("--data-dir second --peer {}", first.listen_address));
+    second.wait_for_status(|status| status["held_height"] == last_height);
+    [first, second]
+}
+
+#[test]
+fn second_node_returns_the_fed_chain_under_its_own_heights() {
+    let workspace = Workspace::new(0);
+    let (chain, source) = start_chain(&workspace, 5020);
+    let [first, second] = replicate_chain(&workspace, source, 5020);
+    let get_expected = |target: &str| chain.lock().unwrap().get_result(target).unwrap();
+    for height in [5000, 5001, 5019, 5020] {
+        let target = format!("/block?height={height}");
+        let (block, commit) =
+            (get_expected(&target), &call_rpc(&second, &format!("/commit?height={height}"), None)["result"]);
+        assert!(call_rpc(&second, &target, None)["result"] == block);
+        assert_eq!(commit["canonical"], height < 5020);
+        assert_eq!(commit["signed_header"]["header"], block["block"]["header"]);
+        let expected = chain.lock().unwrap().builder.fetch_commit(height).unwrap().1;
+        assert_eq!(
+            serde_json::from_value::<cistern_cometbft::proto::Commit>(
+                commit["signed_header"]["commit"].clone()
+            )
+            .unwrap(),
+            expected
+        );
+        let target = format!("/validators?height={height}&page=2&per_page=500");
+        let get_last_key =
+            |result: &Value| (result["total"].clone(), result["validators"][19]["pub_key"].clone());
+        assert_eq!(
+            get_last_key(&call_rpc(&second, &target, None)["result"]),
+            get_last_key(&get_expected(&target))
+        );
+    }
+    let calls = json!([
+        { "id": 1, "method": "header", "params": { "height": "5003" } },
+        { "id": "b", "method": "status", "params": null },
+        { "id": 3, "method": "block", "params": ["4999"] },
+        { "id": 4, "method": "commit", "params": { "height": 5021 } },
+        { "id": 5, "method": "broadcast_tx_sync" },
+    ]);
+    let responses = call_rpc(&second, "/", Some(calls));
+    assert_eq!(responses[0]["result"]["header"]["height"], "5003");
+    assert_eq!(
+        (&responses[1]["id"], &responses[1]["result"]["sync_info"]["latest_block_height"]),
+        (&json!("b"), &json!("5020"))
+    );
+    assert_eq!(responses[2]["error"]["data"], "height 4999 is not available, lowest height is 5000");
+    assert_eq!(
+        responses[3]["error"]["data"],
+        "height 5021 must be less than or equal to the current blockchain height 5020"
+    );
+    assert_eq!(responses[4]["error"]["code"], -32601);
+
+    let status = second.get_status();
+    assert_eq!(
+        (&status["first_height"], status["validators"].as_array().unwrap().len()),
+        (&json!(5000), 120)
+    );
+    assert!(status["not_ready_reason"].as_str().unwrap().contains("delivered block 5020 is"), "{status}");
+    assert!(String::from_utf8(second.get_bytes("/metrics")).unwrap().contains("cistern_header_height 5020"));
+    assert_eq!(second.get_json("/v1/headers/5007").1["height"], 5007);
+    assert_eq!(second.get_json("/v1/blocks/4999").0, 404);
+    assert_eq!(second.get_json("/v1/blocks/5021").1["next_height"], 5021);
+    workspace.write_file("proof", second.get_bytes("/v1/blocks/5007/proof"));
+    let report = run_expecting(
+        &mut workspace.create_command("verify-proof --genesis comet.toml --height 5007 proof"),
+        0,
+        "",
+    );
+    assert!(report.starts_with(b"valid: height 5007,"));
+
+    let stream = run_expecting(
+        &mut workspace.create_command(&format!("cometbft export --rpc {source} --from-height 5005")),
+        0,
+        "",
+    );
+    assert!(second.get_bytes("/v1/blocks?from=5005") == stream);
+    let flags = format!("--from-height 5005 --until-height 5020 --output - --peer {}", first.listen_address);
+    let mut rebuild =
+        workspace.create_node_command(&format!("rebuild --genesis comet.toml --data-dir third {flags}"));
+    assert!(run_expecting(&mut rebuild, 0, "rebuilt through height 5020") == stream);
+}
+
+#[test]
+fn feed_survives_restarts_of_both_sides_and_names_a_pruned_source() {
+    let workspace = Workspace::new(0);
+    let (chain, source) = start_chain(&workspace, 5010);
+    // No other test uses this address, so its port stays free during the restart.
+    let mut node =
+        RunningNode::start(workspace.create_command(
+            "node --genesis comet.toml --data-dir data --listen 127.0.0.1:0 --api 127.39.0.1:0",
+        ));
+    let mut feed = Process::spawn(create_feed_command(&workspace, source, &node, 5030), None);
+    node.wait_for_status(|status| status["held_height"] == 5010);
+
+    chain.lock().unwrap().is_running = false;
+    wait_until(|| feed.read_log().contains("/status: ").then_some(()));
+    node.stop(Signal::KILL);
+    let mut mock = chain.lock().unwrap();
+    mock.extend_chain(5020);
+    mock.builder.prune_blocks(5010);
+    mock.is_running = true;
+    drop(mock);
+    wait_until(|| feed.read_log().contains("no response from a node's API").then_some(()));
+    let flags = format!("--data-dir data --listen 127.0.0.1:0 --api {}", node.api_address);
+    let node = RunningNode::start(workspace.create_command(&format!("node --genesis comet.toml {flags}")));
+    node.wait_for_status(|status| status["held_height"] == 5020);
+    chain.lock().unwrap().extend_chain(5035);
+    assert_eq!(feed.wait_for_exit(), Some(0));
+    assert_eq!(node.get_status()["held_height"], 5030);
+
+    let empty_node = start_node(&workspace, "--data-dir empty");
+    let cause = "the source has pruned height 5000; its lowest height is 5010";
+    run_expecting(&mut create_feed_command(&workspace, source, &empty_node, 5030), 1, cause);
+}
+
+#[test]
+fn another_block_format_and_another_ledger_are_refused() {
+    let workspace = Workspace::new(0);
+    let (chain, _) = start_chain(&workspace, 5003);
+    let source = start_server(move |target| {
+        let mut result = chain.lock().unwrap().get_result(target).unwrap();
+        result.pointer_mut("/block/data/txs").into_iter().for_each(|txs| *txs = json!([]));
+        Some(json!({ "result": result }))
+    });
+    let mut export = workspace.create_command(&format!("cometbft export --rpc {source}"));
+    assert!(
+        run_expecting(&mut export, 1, "block 5000 does not encode to its own hash and part-set root")
+            .is_empty()
+    );
+    let mut node = workspace
+        .create_node_command("node --genesis genesis.toml --data-dir data --cometbft-rpc 127.0.0.1:0");
+    run_expecting(&mut node, 2, "--cometbft-rpc needs a genesis file with ledger = \"cometbft\"");
+}
+
+#[test]
+#[ignore = "needs xz, and a recording of a CometBFT node as $CISTERN_COMETBFT_DATA/sample-1.jsonl.xz"]
+fn second_node_returns_the_responses_of_a_recorded_chain() {
+    let path = std::env::var("CISTERN_COMETBFT_DATA").unwrap() + "/sample-1.jsonl.xz";
+    let lines = run_expecting(Command::new("xz").args(["--decompress", "--stdout", &path]), 0, "");
+    let entries = serde_json::Deserializer::from_slice(&lines).into_iter::<Value>().map(Result::unwrap);
+    let mut recording: HashMap<_, _> = entries
+        .map(|entry| (entry["path"].as_str().unwrap().to_owned(), entry["response"].clone()))
+        .collect();
+    let mut responses = recording.clone();
+    responses
+        .insert("/status".into(), json!({ "result": { "sync_info": { "latest_block_height": "5099" } } }));
+    let source = start_server(move |target| responses.get(target.split('&').next()?).cloned());
+    let workspace = Workspace::new(0);
+    write_genesis(&workspace, source);
+    let [_first, second] = replicate_chain(&workspace, source, 5099);
+    // The recording node had later blocks.
+    recording.get_mut("/commit?height=5099").unwrap()["result"]["canonical"] = false.into();
+    recording.remove("/genesis");
+    assert_eq!(recording.len(), 300);
+    for (target, response) in recording {
+        assert!(call_rpc(&second, &target, None) == response, "{target}");
+    }
+}

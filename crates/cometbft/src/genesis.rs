@@ -1,0 +1,234 @@
+//! The genesis file of a CometBFT chain.
+
+use std::sync::Arc;
+
+use cistern_ledger::{
+    BlockPin, CHECKPOINT_INTERVAL, CertificateSchedule, ChainId, CodingParameters, Declarations, Genesis,
+    HeightOffset, ManifestKeys,
+};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::client::{RpcClient, parse_number};
+use crate::convert::{Source, SourceError};
+use crate::header::{get_timestamp_ms, hash_block_id};
+use crate::ledger::CometLedger;
+use crate::validators::{Validator, ValidatorSet};
+
+/// The value of the `ledger` key that selects this ledger.
+pub const LEDGER_NAME: &str = "cometbft";
+/// The default of CometBFT's `block.max_bytes`. Governance can raise a lower value, and a Cistern network cannot.
+const DEFAULT_MAX_BLOCK_BYTES: u32 = 21 << 20;
+/// What CometBFT means by a `block.max_bytes` of -1.
+const UNLIMITED_BLOCK_BYTES: u32 = 100 << 20;
+const DEFAULT_MAX_VALIDATOR_COUNT: u16 = 300;
+/// The newest blocks over which the interval is measured.
+const SAMPLE_BLOCK_COUNT: u64 = 1000;
+
+/// A genesis file is not valid.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct GenesisError(String);
+
+/// A validator of the first block.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GenesisValidator {
+    /// The ed25519 key, in hexadecimal.
+    #[serde(with = "hex")]
+    pub public_key: [u8; 32],
+    /// Its weight in a quorum.
+    pub voting_power: u64,
+    /// Only the RPC's `validators` uses it.
+    #[serde(default)]
+    pub proposer_priority: i64,
+}
+
+/// The unvalidated content of the file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GenesisFile {
+    /// [`LEDGER_NAME`].
+    pub ledger: String,
+    /// CometBFT's `chain_id`.
+    pub network: String,
+    /// The first block that the network stores.
+    pub first_height: u64,
+    /// The expected time between two blocks. Nodes may differ in it.
+    pub block_interval_ms: u64,
+    /// The largest protobuf `Block`.
+    pub max_block_bytes: u32,
+    /// The largest validator set.
+    pub max_validator_count: u16,
+    /// A block that the chain must contain, as `HEIGHT:ID`.
+    pub pin: Option<String>,
+    /// See [`Declarations::trusting_period_s`].
+    pub trusting_period_s: Option<u64>,
+    /// The `[coding]` table.
+    #[serde(default)]
+    pub coding: CodingParameters,
+    /// The `[manifests]` table.
+    pub manifests: Option<ManifestKeys>,
+    /// The validators that sign the block at `first_height`.
+    pub validators: Vec<GenesisValidator>,
+}
+
+/// The values that [`GenesisFile::fetch`] takes from the chain unless they are set.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct GenesisOptions {
+    /// Default: the chain's `initial_height`. If it is set, `/genesis` is not requested, which fails for a large one.
+    pub first_height: Option<u64>,
+    /// Default: the mean of the newest 1,000 blocks.
+    pub block_interval_ms: Option<u64>,
+    /// Default: 21 MiB, or the chain's initial limit if that is more.
+    pub max_block_bytes: Option<u32>,
+    /// Default: 300, or twice the initial count if that is more.
+    pub max_validator_count: Option<u16>,
+    /// The height to pin. Default: none.
+    pub pin_height: Option<u64>,
+}
+
+impl RpcClient {
+    /// Returns `initial_height` and the initial `block.max_bytes`.
+    pub fn fetch_initial_values(&self) -> Result<(u64, u32), SourceError> {
+        let result = self.call("/genesis", |result| {
+            let max_bytes: i64 = parse_number(&result, "/genesis/consensus_params/block/max_bytes")?;
+            let first_height: u64 = parse_number(&result, "/genesis/initial_height")?;
+            Ok((first_height.max(1), max_bytes.try_into().unwrap_or(UNLIMITED_BLOCK_BYTES)))
+        });
+        result.map_err(|error| {
+            SourceError::Unavailable(format!("{error}; with --first-height, /genesis is not needed"))
+        })
+    }
+
+    fn measure_interval_ms(&self, first_height: u64) -> Result<u64, SourceError> {
+        let end_height = self.fetch_latest_height()?;
+        // The first block has the genesis time, which may long precede the second.
+        let start_height = end_height.saturating_sub(SAMPLE_BLOCK_COUNT).max(first_height + 1);
+        if start_height >= end_height {
+            return Err(SourceError::Unavailable(
+                "the chain has too few blocks to show its pace; pass --block-interval-ms".into(),
+            ));
+        }
+        let fetch_time_ms = |height| Ok(get_timestamp_ms(&self.fetch_commit(height)?.0).unwrap_or(0));
+        let duration_ms = fetch_time_ms(end_height)?.saturating_sub(fetch_time_ms(start_height)?);
+        Ok((duration_ms / (end_height - start_height)).max(1))
+    }
+}
+
+impl GenesisFile {
+    /// Describes the chain of `client`, which it trusts.
+    pub fn fetch(client: &RpcClient, options: GenesisOptions) -> Result<Self, SourceError> {
+        let (first_height, max_block_bytes) =
+            options.first_height.map_or_else(|| client.fetch_initial_values(), |height| Ok((height, 0)))?;
+        // The application may have replaced the validators of `/genesis`.
+        let describe_validator = |(validator, proposer_priority): (Validator, i64)| GenesisValidator {
+            public_key: validator.public_key,
+            voting_power: validator.power,
+            proposer_priority,
+        };
+        let validators =
+            Vec::from_iter(client.fetch_priorities(first_height)?.into_iter().map(describe_validator));
+        let fetch_pin = |height| {
+            let id = hash_block_id(&client.fetch_commit(height)?.1.block_id.unwrap_or_default());
+            Ok(BlockPin { height, id }.to_string())
+        };
+        Ok(Self {
+            ledger: LEDGER_NAME.to_owned(),
+            network: client.fetch_commit(first_height)?.0.chain_id,
+            first_height,
+            block_interval_ms: options
+                .block_interval_ms
+                .map_or_else(|| client.measure_interval_ms(first_height), Ok)?,
+            max_block_bytes: options.max_block_bytes.unwrap_or(max_block_bytes.max(DEFAULT_MAX_BLOCK_BYTES)),
+            max_validator_count: (options.max_validator_count)
+                .unwrap_or(DEFAULT_MAX_VALIDATOR_COUNT.max(2 * validators.len() as u16)),
+            pin: options.pin_height.map(fetch_pin).transpose()?,
+            trusting_period_s: None,
+            coding: CodingParameters::default(),
+            manifests: None,
+            validators,
+        })
+    }
+
+    /// Parses `text`, if its `ledger` key selects this ledger.
+    pub fn parse(text: &str) -> Result<Option<Self>, GenesisError> {
+        #[derive(Deserialize)]
+        struct Selection {
+            ledger: String,
+        }
+        let is_selected =
+            toml::from_str(text).is_ok_and(|selection: Selection| selection.ledger == LEDGER_NAME);
+        is_selected.then(|| toml::from_str(text)).transpose().map_err(|error| GenesisError(error.to_string()))
+    }
+
+    /// Returns the text of the file.
+    pub fn to_toml(&self) -> String {
+        toml::to_string_pretty(self).expect("strings and integers serialize to TOML")
+    }
+
+    /// Validates the values and constructs the ledger.
+    pub fn build_genesis(&self) -> Result<Genesis, GenesisError> {
+        Ok(Genesis { ledger: Arc::new(self.build_ledger()?), coding: self.coding })
+    }
+
+    pub(crate) fn build_ledger(&self) -> Result<CometLedger, GenesisError> {
+        let values = [
+            ("first_height", self.first_height),
+            ("block_interval_ms", self.block_interval_ms),
+            ("max_block_bytes", self.max_block_bytes.into()),
+        ];
+        if let Some((key, _)) =
+            values.into_iter().chain(self.coding.list_values()).find(|(_, value)| *value == 0)
+        {
+            return Err(GenesisError(format!("{key} is 0; expected at least 1")));
+        }
+        let (count, limit) = (self.validators.len(), usize::from(self.max_validator_count));
+        let validators = self
+            .validators
+            .iter()
+            .map(|entry| Validator { public_key: entry.public_key, power: entry.voting_power });
+        let set = ValidatorSet::new(validators.collect()).filter(|_| count <= limit).ok_or_else(|| {
+            GenesisError(format!(
+                "validators has {count} entries; expected 1 to max_validator_count ({limit}) distinct keys, whose \
+                 voting_power is positive and totals under 2^60"
+            ))
+        })?;
+        let find_priority = |validator: &Validator| {
+            self.validators
+                .iter()
+                .find(|entry| entry.public_key == validator.public_key)
+                .map_or(0, |entry| entry.proposer_priority)
+        };
+        let chain_id = Sha256::new()
+            .chain_update(b"cistern/cometbft-chain/v1")
+            .chain_update(self.first_height.to_le_bytes())
+            .chain_update(self.max_block_bytes.to_le_bytes())
+            .chain_update(self.max_validator_count.to_le_bytes())
+            .chain_update(set.compute_hash())
+            .chain_update(&self.network);
+        Ok(CometLedger {
+            chain_id: ChainId(chain_id.finalize().into()),
+            network: self.network.clone(),
+            first_height: self.first_height,
+            block_interval_ms: self.block_interval_ms,
+            max_block_bytes: self.max_block_bytes.into(),
+            max_validator_count: limit,
+            initial_priorities: set.get_validators().iter().map(find_priority).collect(),
+            initial_validators: set,
+            declarations: Declarations {
+                // The next block holds each commit.
+                certificates: CertificateSchedule::from_interval(CHECKPOINT_INTERVAL).ok(),
+                pin: self.pin.as_deref().map(|text| self.parse_pin(text)).transpose()?,
+                trusting_period_s: self.trusting_period_s,
+                manifests: self.manifests.clone(),
+            },
+        })
+    }
+
+    fn parse_pin(&self, text: &str) -> Result<BlockPin, GenesisError> {
+        let pin = text.parse::<BlockPin>().map_err(|error| GenesisError(error.to_string()))?;
+        let height = HeightOffset(self.first_height).to_height(pin.height);
+        Ok(BlockPin { height: height.map_err(|error| GenesisError(format!("invalid pin: {error}")))?, ..pin })
+    }
+}
