@@ -76,7 +76,8 @@ impl ChainBuilder {
     }
 
     /// Appends a block that all but the last of four or more validators sign. `next_powers` sign the blocks after it.
-    pub fn append_block(&mut self, timestamp_ms: u64, txs: Vec<Vec<u8>>, next_powers: Option<&[u64]>) {
+    /// Returns the length of its body.
+    pub fn append_block(&mut self, timestamp_ms: u64, txs: Vec<Vec<u8>>, next_powers: Option<&[u64]>) -> u64 {
         let height = self.get_next_height();
         if let Some(powers) = next_powers {
             self.add_set(height + 1, powers);
@@ -119,8 +120,10 @@ impl ChainBuilder {
         if let [_, _, _, .., last_vote] = &mut commit.signatures[..] {
             *last_vote = create_absent_vote();
         }
+        let body_length = prost::Message::encoded_len(&block) as u64;
         self.blocks.insert(height, (block, commit.clone()));
         self.last_commit = commit;
+        body_length
     }
 
     /// Removes the blocks below `height`.

@@ -124,6 +124,7 @@ impl Session {
             // Silence holds the client's request for longer than a refusal.
             (TipLieMode::Inflated, Err(_)) => response.copy_count = 0,
             (TipLieMode::Forked, Ok(payload)) => self.liar.environment.fork_headers(payload),
+            (TipLieMode::FirstHeaderByte, Ok(payload)) => super::tip::change_first_header_byte(payload),
             (TipLieMode::SlowHeaders, _) => self.stall_response(StallMode::Drip, response),
             _ => {}
         }

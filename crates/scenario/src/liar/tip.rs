@@ -37,7 +37,10 @@ impl TipHistory {
         match mode {
             TipLieMode::Frozen => Some(*self.frozen.get_or_insert(*self.recent.back()?)),
             TipLieMode::Lagging => self.recent.front().copied(),
-            TipLieMode::Inflated | TipLieMode::Forked | TipLieMode::SlowHeaders => None,
+            TipLieMode::Inflated
+            | TipLieMode::Forked
+            | TipLieMode::SlowHeaders
+            | TipLieMode::FirstHeaderByte => None,
         }
     }
 
@@ -60,7 +63,7 @@ impl TipHistory {
             TipLieMode::Forked => tip.id = BlockId(blake3::hash(&tip.id.0).into()),
             // Being one block ahead of all honest peers wins the request for the next header.
             TipLieMode::SlowHeaders => tip.height += 1,
-            TipLieMode::Frozen | TipLieMode::Lagging => {}
+            TipLieMode::Frozen | TipLieMode::Lagging | TipLieMode::FirstHeaderByte => {}
         }
     }
 }
@@ -79,12 +82,19 @@ pub(super) fn claim_all_holdings(announcement: &mut Announcement, includes_bodie
 /// Changes the body hash of the last header in an encoded batch. The headers stay linked and well formed, and
 /// keep the true chain's certificates, so only the last signature check exposes the fork.
 pub fn fork_headers(payload: &mut Vec<u8>) {
+    change_headers(payload, |bytes| bytes.last_mut().map(|byte| *byte ^= 1));
+}
+
+/// Changes a CometBFT body length by 64, with which the proof of that length keeps its size.
+pub(super) fn change_first_header_byte(payload: &mut Vec<u8>) {
+    change_headers(payload, |bytes| bytes.first_mut().map(|byte| *byte ^= 64));
+}
+
+fn change_headers(payload: &mut Vec<u8>, change: impl FnOnce(&mut [u8]) -> Option<()>) {
     // An earlier behavior may have made the payload malformed, which leaves nothing to fork.
     let Ok(mut batch) = postcard::from_bytes::<HeaderBatch>(payload) else { return };
     let mut compact_headers = batch.compact_headers.to_vec();
-    if let Some(last_byte) = compact_headers.last_mut() {
-        *last_byte ^= 1;
-    }
+    change(&mut compact_headers);
     batch.compact_headers = compact_headers.into();
     *payload = postcard::to_vec(&batch).expect("a HeaderBatch has no unserializable field");
 }

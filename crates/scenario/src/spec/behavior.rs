@@ -161,6 +161,8 @@ pub enum TipLieMode {
     Forked,
     /// Headers are true but served slowly.
     SlowHeaders,
+    /// The first byte of a batch's headers is changed, which on CometBFT is part of a body length. It is never the default.
+    FirstHeaderByte,
 }
 
 /// How the set of peers is misrepresented.

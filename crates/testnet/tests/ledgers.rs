@@ -1,5 +1,5 @@
-//! The rotating ledger through the CLI: imports, then a rebuild from lying peers of an epoch that is larger than
-//! the memory limit.
+//! The rotating ledger and CometBFT through the CLI: imports, then a rebuild from lying peers of epochs that are larger
+//! than the memory limit.
 
 use std::fs::{self, File};
 use std::io::{BufWriter, Write};
@@ -9,6 +9,7 @@ use std::process::{Child, Command};
 use std::thread;
 use std::time::Duration;
 
+use cistern_cometbft::Converter;
 use cistern_ledger::rotating::ChainBuilder;
 use cistern_ledger::{
     CHECKPOINT_INTERVAL, CertificateSchedule, ChainParameters, CodingParameters, write_record,
@@ -25,6 +26,8 @@ use tempfile::TempDir;
 /// Every third node lies, which leaves 130 honest slices.
 const NODE_COUNT: u8 = 195;
 const HANDOVER_INTERVAL: u64 = 100;
+const FALSE_DROPLETS: &str = "kind = 'corrupt'\nrequests = ['droplets']";
+const FALSE_LENGTHS: &str = "kind = 'tip_lie'\nmode = 'first_header_byte'";
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Kills the process when dropped.
@@ -39,7 +42,7 @@ impl Drop for NodeProcess {
 
 /// Writes `genesis.toml` and `chain.blocks` with one sealed epoch and a tail, and returns the last height. Only
 /// the certificates that a node keeps are written, so a correct output equals the file.
-fn write_chain(directory: &Path, epoch_bytes: u64) -> u64 {
+fn write_rotating_chain(directory: &Path, epoch_bytes: u64) -> u64 {
     // With a flat hash, the storage cap admits no block larger than about this.
     let max_block_bytes = (epoch_bytes / 3700) as u32;
     let coding = CodingParameters { epoch_bytes, ..Default::default() };
@@ -67,12 +70,52 @@ fn write_chain(directory: &Path, epoch_bytes: u64) -> u64 {
     unreachable!("the bodies reach any size")
 }
 
+/// Like [`write_rotating_chain`], with `epoch_count` default epochs, and 150 validators whose power changes in every second one.
+fn write_cometbft_chain(directory: &Path, epoch_count: u64) -> u64 {
+    let (first_height, mut rng) = (5000, derive_rng(1, "bodies", 0));
+    let mut powers = Vec::from_iter((1..=150).map(|rank| 1_000_000 / rank));
+    let mut builder = cistern_cometbft::ChainBuilder::new(first_height, &powers);
+    fs::write(directory.join("genesis.toml"), builder.get_genesis_file().to_toml()).unwrap();
+    let mut converter = Converter::start(&builder, first_height, first_height).unwrap();
+    let (mut output, mut records) = (File::create(directory.join("chain.blocks")).unwrap(), Vec::new());
+    let (mut sealed_count, mut open_bytes) = (0, 0);
+    for height in first_height.. {
+        let is_last = sealed_count == epoch_count;
+        let mut transaction = vec![0; rng.random_range(0..1_000_000)];
+        rng.fill_bytes(&mut transaction);
+        let index = rng.random_range(0..powers.len());
+        // Now and then, a new key takes a tenth of the power.
+        match height % 100 {
+            0 => (powers[index], _) = (0, powers.push(600_000)),
+            _ => powers[index] += powers[index] / 100,
+        }
+        open_bytes += builder.append_block(
+            height * 1000,
+            vec![transaction],
+            height.is_multiple_of(2).then_some(&powers),
+        );
+        if open_bytes >= CodingParameters::default().epoch_bytes {
+            (sealed_count, open_bytes) = (sealed_count + 1, 0);
+        }
+        // Each call certifies its last block.
+        if is_last || (height - first_height).is_multiple_of(CHECKPOINT_INTERVAL) {
+            converter.write_records(&builder, height + 1, (usize::MAX, false), &mut records).unwrap();
+            output.write_all(&std::mem::take(&mut records)).unwrap();
+            builder.prune_blocks(height + 1);
+        }
+        if is_last {
+            return height;
+        }
+    }
+    unreachable!("the bodies reach any size")
+}
+
 /// Runs `cistern` with `arguments` as node `index`, whose log is `INDEX.log`.
-fn spawn_command(directory: &Path, index: u8, arguments: &str, is_liar: bool) -> NodeProcess {
+fn spawn_command(directory: &Path, index: u8, arguments: &str, lie: Option<&str>) -> NodeProcess {
     let address = SocketAddr::from((Ipv4Addr::new(127, 0, index, 1), 0));
     let mut profile = NodeProfile::new(address, SharedDirectory(directory.to_owned()));
-    if is_liar {
-        let behavior: BehaviorSpec = toml::from_str("kind = \"corrupt\"\nrequests = [\"droplets\"]").unwrap();
+    if let Some(lie) = lie {
+        let behavior: BehaviorSpec = toml::from_str(lie).unwrap();
         profile.seed = index.into();
         profile.behaviors.push(behavior.sample(&mut derive_rng(1, "liars", index.into())));
     }
@@ -111,28 +154,30 @@ fn hash_file(path: &Path) -> blake3::Hash {
     blake3::Hasher::new().update_reader(File::open(path).unwrap()).unwrap().finalize()
 }
 
-fn check_rebuild(epoch_bytes: u64, memory_limit_bytes: u64) {
+/// The liars take turns at `lies`. Returns the log of the rebuild.
+fn check_rebuild(write_chain: impl FnOnce(&Path) -> u64, lies: &[&str], memory_limit_bytes: u64) -> String {
     let workspace = TempDir::new().unwrap();
     let directory = workspace.path();
     let shared_directory = SharedDirectory(directory.to_owned());
     shared_directory.write(&AddressList::default()).unwrap();
     shared_directory.write(&CodingState::default()).unwrap();
     shared_directory.write(&RunProgress::default()).unwrap();
-    let last_height = write_chain(directory, epoch_bytes);
+    let last_height = write_chain(directory);
     (1..=NODE_COUNT).into_par_iter().for_each(|index| {
         let mut process =
-            spawn_command(directory, index, &format!("import chain.blocks --slice-id {index}"), false);
+            spawn_command(directory, index, &format!("import chain.blocks --slice-id {index}"), None);
         assert!(process.0.wait().unwrap().success(), "{}", read_log(directory, index));
     });
-    let mut seed = spawn_command(directory, 1, "node", false);
+    let mut seed = spawn_command(directory, 1, "node", None);
     let peer_option = format!("--peer {}", wait_for_listen_address(directory, 1, &mut seed));
+    let get_lie = |index: u8| index.is_multiple_of(3).then(|| lies[usize::from(index / 3) % lies.len()]);
     let _nodes: Vec<NodeProcess> = (2..=NODE_COUNT)
-        .map(|index| spawn_command(directory, index, &format!("node {peer_option}"), index.is_multiple_of(3)))
+        .map(|index| spawn_command(directory, index, &format!("node {peer_option}"), get_lie(index)))
         .collect();
 
     let limits = format!("--until-height {last_height} --memory-limit {memory_limit_bytes} --timeout-s 300");
     let mut rebuild =
-        spawn_command(directory, 0, &format!("rebuild --output out {peer_option} {limits}"), false);
+        spawn_command(directory, 0, &format!("rebuild --output out {peer_option} {limits}"), None);
     let statistics = procfs::process::Process::new(rebuild.0.id() as i32).unwrap();
     let mut peak_bytes = 0;
     let exit_status = loop {
@@ -148,15 +193,39 @@ fn check_rebuild(epoch_bytes: u64, memory_limit_bytes: u64) {
     assert!(exit_status.success() && log.contains("sent a false droplet"), "{log}");
     assert_eq!(hash_file(&directory.join("out")), hash_file(&directory.join("chain.blocks")));
     assert!((1..=memory_limit_bytes).contains(&peak_bytes), "the peak resident set is {peak_bytes} bytes");
+    for line in log.lines().filter(|line| line.contains("banned a peer")) {
+        let index =
+            line.split_once("address=127.0.").and_then(|(_, suffix)| suffix.split('.').next()?.parse().ok());
+        assert!(index.and_then(get_lie).is_some(), "{line}");
+    }
+    log
 }
 
 #[test]
 fn epoch_over_a_limit_of_64_mib_is_rebuilt_from_liars() {
-    check_rebuild(72 << 20, 64 << 20);
+    check_rebuild(|directory| write_rotating_chain(directory, 72 << 20), &[FALSE_DROPLETS], 64 << 20);
 }
 
 #[test]
 #[ignore = "hashes 260 GB, and needs 7 GB of disk"]
 fn epoch_over_a_limit_of_1_gib_is_rebuilt_from_liars() {
-    check_rebuild(1280 << 20, 1 << 30);
+    check_rebuild(|directory| write_rotating_chain(directory, 1280 << 20), &[FALSE_DROPLETS], 1 << 30);
+}
+
+fn check_cometbft_rebuild(epoch_count: u64) {
+    let write_chain = |directory: &Path| write_cometbft_chain(directory, epoch_count);
+    let log = check_rebuild(write_chain, &[FALSE_LENGTHS, FALSE_DROPLETS], 1 << 30);
+    assert!(log.contains("it names another height or parent"), "{log}");
+}
+
+#[test]
+#[ignore = "hashes 50 GB"]
+fn cometbft_epoch_is_rebuilt_from_liars() {
+    check_cometbft_rebuild(1);
+}
+
+#[test]
+#[ignore = "hashes 420 GB, and needs 10 GB of disk"]
+fn cometbft_chain_of_2_gb_is_rebuilt_from_liars() {
+    check_cometbft_rebuild(8);
 }
