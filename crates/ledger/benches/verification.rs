@@ -31,6 +31,22 @@ fn measure_headers(criterion: &mut Criterion) {
     });
 }
 
+fn measure_large_certificates(criterion: &mut Criterion) {
+    let mut builder =
+        ChainBuilder::new(&ChainParameters { validator_count: 151, ..Default::default() }).unwrap();
+    let records =
+        Vec::from_iter((0..64).map(|height| builder.append_block(height, Default::default(), true)));
+    let (ledger, mut records) = (&*builder.get_genesis().ledger, records.iter().cycle());
+    criterion.bench_function("verify_certificate/101_signatures", |bencher| {
+        bencher.iter(|| {
+            let record = records.next().unwrap();
+            ledger
+                .verify_certificate(&Default::default(), &record.header, record.certificate.as_ref().unwrap())
+                .unwrap()
+        });
+    });
+}
+
 fn measure_ranges(criterion: &mut Criterion) {
     let mut builder = ChainBuilder::new(&ChainParameters::default()).unwrap();
     let record = builder.append_block(0, vec![7; BODY_BYTES as usize].into(), false);
@@ -59,5 +75,5 @@ fn measure_ranges(criterion: &mut Criterion) {
     }
 }
 
-criterion_group!(benches, measure_headers, measure_ranges);
+criterion_group!(benches, measure_headers, measure_large_certificates, measure_ranges);
 criterion_main!(benches);

@@ -15,6 +15,7 @@ mod height_offset;
 mod ledger;
 mod pin_link;
 mod proof;
+mod public_key;
 mod quorum;
 mod ranges;
 pub mod reference;

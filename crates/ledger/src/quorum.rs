@@ -8,8 +8,9 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use bytes::Bytes;
-use ed25519_dalek::{Signature, Signer, SigningKey, Verifier, VerifyingKey, ed25519::SignatureBytes};
+use ed25519_dalek::{Signature, Signer, SigningKey, ed25519::SignatureBytes};
 
+use crate::public_key::{PublicKey, find_invalid_signature};
 use crate::{
     BlockId, Certificate, ChainId, FormatError, Header, Parsed, QuorumError, RecordPrefix, Validator,
     ValidatorSignature, ValidatorState,
@@ -18,6 +19,8 @@ use crate::{
 const BLOCK_DOMAIN: &[u8] = b"cistern/block/v1";
 const MANIFEST_DOMAIN: &[u8] = b"cistern/manifest/v1";
 pub(crate) const KEY_BYTES: usize = 32;
+/// The cached keys outside the last set, beyond which the unused ones are dropped.
+const MAX_RETIRED_KEY_COUNT: usize = 32;
 const COUNT_BYTES: usize = 2;
 const ENTRY_BYTES: usize = 2 + Signature::BYTE_SIZE;
 
@@ -94,7 +97,7 @@ pub enum ValidatorSetError {
 #[derive(Clone, Debug)]
 pub(crate) struct ValidatorSet {
     chain_id: ChainId,
-    keys: Vec<Arc<VerifyingKey>>,
+    keys: Vec<Arc<PublicKey>>,
 }
 
 impl ValidatorSet {
@@ -123,9 +126,7 @@ impl ValidatorSet {
             if let Some(key) = cache.get(bytes) {
                 return Ok(key.clone());
             }
-            // Anyone can forge signatures for a weak (small-order) key.
-            let key = VerifyingKey::from_bytes(bytes).ok().filter(|key| !key.is_weak());
-            let key = Arc::new(key.ok_or(ValidatorSetError::InvalidKey { index })?);
+            let key = Arc::new(PublicKey::parse(bytes).ok_or(ValidatorSetError::InvalidKey { index })?);
             cache.insert(*bytes, key.clone());
             Ok(key)
         };
@@ -156,8 +157,11 @@ impl ValidatorSet {
         certificate: &Certificate,
     ) -> Result<(), QuorumError> {
         let message = build_message(BLOCK_DOMAIN, self.chain_id, &block_id.0);
-        self.list_quorum_signatures(certificate)?
-            .try_for_each(|(index, signature)| self.verify_signature(index, &message, signature))
+        let (indices, signatures): (Vec<_>, Vec<_>) = (self.list_quorum_signatures(certificate)?)
+            .map(|(index, signature)| (index, (&*self.keys[usize::from(index)], signature)))
+            .unzip();
+        find_invalid_signature(&message, &signatures)
+            .map_or(Ok(()), |index| Err(QuorumError::InvalidSignature { validator_index: indices[index] }))
     }
 
     /// Returns each signer's index and unverified signature, if the signers form a quorum.
@@ -185,28 +189,21 @@ impl ValidatorSet {
         digest: &[u8; 32],
         entry: &ValidatorSignature,
     ) -> Result<(), QuorumError> {
-        let message = build_message(MANIFEST_DOMAIN, self.chain_id, digest);
-        self.verify_signature(entry.validator_index, &message, &entry.signature)
-    }
-
-    fn verify_signature(
-        &self,
-        validator_index: u16,
-        message: &[u8],
-        signature: &[u8],
-    ) -> Result<(), QuorumError> {
+        let (message, validator_index) =
+            (build_message(MANIFEST_DOMAIN, self.chain_id, digest), entry.validator_index);
         let validator_count = self.keys.len();
         let key = self.keys.get(usize::from(validator_index));
         let key = key.ok_or(QuorumError::UnknownValidator { validator_index, validator_count })?;
-        Signature::from_slice(signature)
-            .and_then(|signature| key.verify(message, &signature))
-            .map_err(|_| QuorumError::InvalidSignature { validator_index })
+        match entry.signature.as_array() {
+            Some(signature) if find_invalid_signature(&message, &[(key, signature)]).is_none() => Ok(()),
+            _ => Err(QuorumError::InvalidSignature { validator_index }),
+        }
     }
 }
 
-type KeyCache = BTreeMap<[u8; KEY_BYTES], Arc<VerifyingKey>>;
+type KeyCache = BTreeMap<[u8; KEY_BYTES], Arc<PublicKey>>;
 
-/// Parses validator states that are concatenated keys. Consecutive sets share most keys, so it caches their decompression.
+/// Parses validator states that are concatenated keys. Consecutive sets share most keys, so it caches them with their tables.
 #[derive(Debug)]
 pub(crate) struct ValidatorSetParser {
     chain_id: ChainId,
@@ -233,7 +230,7 @@ impl ValidatorSetParser {
     fn parse_keys(&self, public_keys: &[[u8; KEY_BYTES]]) -> Result<ValidatorSet, ValidatorSetError> {
         let mut cache = self.cache.lock().unwrap_or_else(PoisonError::into_inner);
         let set = ValidatorSet::with_cache(self.chain_id, public_keys, self.max_validator_count, &mut cache);
-        if cache.len() > 2 * self.max_validator_count {
+        if cache.len() > public_keys.len() + MAX_RETIRED_KEY_COUNT {
             // Only the cache refers to the keys of the sets that are not in use.
             cache.retain(|_, key| Arc::strong_count(key) > 1);
         }

@@ -13,7 +13,6 @@ use cistern_ledger::{
 };
 use cistern_store::{Store, StoreError};
 use rangemap::RangeSet;
-use rayon::prelude::*;
 
 use super::group::RecordGroup;
 use super::input::{BodyReader, InputScanner, RecordLocation};
@@ -24,9 +23,6 @@ use super::spooled_group::SpooledGroup;
 use super::{ImportError, ImportInput, RecordFault, Spool, StopFlag, catch_damage};
 use crate::encoding::encode_bodies;
 use crate::fork::{Certifiers, Fork};
-
-/// Each thread that verifies certificates of stored headers reads their whole segment.
-const MIN_CHUNK_CERTIFICATES: usize = 16;
 
 /// A block whose header is in the store.
 #[derive(Debug)]
@@ -422,15 +418,11 @@ impl<'a> ArchiveReader<'a> {
 
     fn store_repeated_certificates(&mut self) -> Result<(), ImportError> {
         let (certificates, locations) = std::mem::take(&mut self.repeated_certificates);
-        let chunk_length =
-            certificates.len().div_ceil(rayon::current_num_threads()).max(MIN_CHUNK_CERTIFICATES);
-        let store = self.store;
-        let chunks = certificates.par_chunks(chunk_length).map(|chunk| store.verify_certificates(chunk));
-        match chunks.collect::<Result<Vec<_>, _>>() {
+        match self.store.verify_certificates(&certificates) {
             Err(StoreError::InvalidCertificate { height, cause }) => {
                 Err(locations[&height].describe_fault(height, cause))
             }
-            result => self.write_scheduled_certificates(result?.concat()),
+            result => self.write_scheduled_certificates(result?),
         }
     }
 

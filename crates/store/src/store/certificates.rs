@@ -8,11 +8,15 @@ use cistern_code::certificates::{
     CertificateBundle, HeightMask, IntervalSummary, get_interval, get_interval_heights,
 };
 use cistern_ledger::{CHECKPOINT_INTERVAL, Certificate, Header, VerifiedCertificate};
+use rayon::prelude::*;
 
 use super::Store;
 use crate::certificates::{ENTRY_OVERHEAD_BYTES, IntervalRecord};
 use crate::error::{Result, StoreError};
 use crate::file_id::{FileId, FileKind};
+
+/// Fewer bytes of certificates, about 250 signatures, are not worth starting or waking the threads of the pool.
+const MIN_PARALLEL_BYTES: usize = 16 << 10;
 
 impl Store {
     /// Returns the certificates of `heights` that are held raw, ascending.
@@ -132,16 +136,26 @@ impl Store {
             // Certificates that cannot be read count as not held.
             let held = BTreeMap::from_iter(self.read_certificates(heights.clone()).unwrap_or_default());
             let mut pending = run.iter().filter(|entry| held.get(&entry.0) != Some(&entry.1)).peekable();
+            let mut checks = Vec::new();
             for header in self.read_headers(heights)? {
-                if let Some((height, certificate)) =
-                    pending.next_if(|entry| entry.0 == header.height).cloned()
-                {
-                    let result =
-                        VerifiedCertificate::verify(ledger, &cursor.validators, &header, certificate);
-                    verified.push(result.map_err(|cause| StoreError::InvalidCertificate { height, cause })?);
-                }
+                let validators = cursor.validators.clone();
                 cursor.advance(ledger, &header);
+                checks.extend(
+                    pending
+                        .next_if(|entry| entry.0 == header.height)
+                        .map(|entry| (validators, header, &entry.1)),
+                );
             }
+            let run_check = |(validators, header, certificate): &(_, Header, &Certificate)| {
+                VerifiedCertificate::verify(ledger, validators, header, (*certificate).clone())
+                    .map_err(|cause| StoreError::InvalidCertificate { height: header.height, cause })
+            };
+            let byte_count: usize = checks.iter().map(|check| check.2.0.len()).sum();
+            let results: Vec<_> = match byte_count < MIN_PARALLEL_BYTES {
+                true => checks.iter().map(run_check).collect(),
+                false => checks.par_iter().map(run_check).collect(),
+            };
+            verified.extend(results.into_iter().collect::<Result<Vec<_>>>()?);
         }
         Ok(verified)
     }
