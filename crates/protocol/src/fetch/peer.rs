@@ -69,6 +69,9 @@ pub(crate) struct Peer {
     /// Whether the peer exits by design. It serves like any other, but its slice and shards save nothing.
     pub(crate) is_temporary: bool,
     pub(crate) group: ClientGroup,
+    pub(crate) connected_at: Duration,
+    /// The size of its verified responses.
+    pub(crate) supplied_bytes: u64,
     /// Its share of [`GROUP_WEIGHT`].
     weight: u64,
     pub(crate) announcement: Announcement,
@@ -311,6 +314,8 @@ impl Peers {
             info,
             is_temporary: false,
             group,
+            connected_at: now,
+            supplied_bytes: 0,
             weight: 0,
             announcement: Announcement::default(),
             piece_offers: PieceOffers::default(),

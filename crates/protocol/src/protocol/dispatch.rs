@@ -6,6 +6,7 @@ use super::Protocol;
 use crate::fetch::{PendingRequest, Requester};
 use crate::history::certificates::Certificates;
 use crate::peers::PeerChange;
+use crate::serve::Standing;
 use crate::state::forks;
 use crate::state::holders::record_holdings;
 use crate::state::repair_lists::store_repair_list;
@@ -136,7 +137,7 @@ impl Protocol {
                 if let Some(peer) = fetcher.peers.get(connection) {
                     self.serving.handle_request(
                         now.monotonic,
-                        (connection, &peer.info),
+                        (connection, &peer.info, Standing::new(now.monotonic, peer, &request)),
                         id,
                         request,
                         actions,

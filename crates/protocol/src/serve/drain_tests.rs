@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use super::tests::{DROPLET, MAX_UNSENT_BYTES, create_peer, poll_server};
+use super::tests::{DROPLET, MAX_UNSENT_BYTES, STANDING, create_peer, poll_server};
 use super::*;
 
 const STEP: Duration = Duration::from_millis(20);
@@ -67,7 +67,7 @@ impl Network {
         self.clients[index].outstanding.insert(id, (request.clone(), self.now));
         self.server.handle_request(
             self.now,
-            (connection, &create_peer(connection)),
+            (connection, &create_peer(connection), STANDING),
             id,
             request,
             &mut self.actions,
@@ -350,7 +350,7 @@ fn relay_flows_are_charged_the_size_of_their_responses() {
         network.run_for(Duration::from_secs(5));
     }
     for index in [2, 3, 0, 1] {
-        network.send_request(index, Request::BodyPiece { height: FIRST_HEIGHT - 2, index: 0 });
+        network.send_request(index, Request::Bodies { heights: FIRST_HEIGHT - 2..FIRST_HEIGHT - 1 });
     }
     let next_key = network.server.relay_queue.find_first(|_, _| true);
     assert_eq!(next_key, Some((ConnectionId(1), Class::Relay)));
@@ -364,7 +364,13 @@ fn request_without_data_keeps_its_priority() {
     let connection = ConnectionId(0);
     let request_piece = |server: &mut ServeQueue, actions: &mut Actions, id, index| {
         let request = Request::BodyPiece { height: FIRST_HEIGHT - 1, index };
-        server.handle_request(now, (connection, &create_peer(connection)), RequestId(id), request, actions);
+        server.handle_request(
+            now,
+            (connection, &create_peer(connection), STANDING),
+            RequestId(id),
+            request,
+            actions,
+        );
     };
     request_piece(&mut server, actions, 0, 0);
     request_piece(&mut server, actions, 1, 1);

@@ -2,8 +2,9 @@
 
 use std::collections::VecDeque;
 
-use super::tests::{DROPLET, MAX_UNSENT_BYTES, create_peer, poll_server};
+use super::tests::{DROPLET, MAX_UNSENT_BYTES, STANDING, create_peer, poll_server};
 use super::*;
+use crate::wire::message::MAX_NEW_BLOCK_COUNT;
 
 const RESPONSE_BYTES: usize = 32 << 10;
 const CLIENT_COUNT: u64 = 31;
@@ -14,10 +15,22 @@ const MAX_QUEUE_TIME: Duration = Duration::from_millis(500);
 /// Returns the used fraction of the uplink and its longest queue in the last 10 s.
 fn run_uplink(
     bytes_per_s: f64,
-    mut free_at: Duration,
+    free_at: Duration,
     is_replying: impl Fn(ConnectionId) -> bool,
 ) -> (f64, Duration) {
+    serve_requests(bytes_per_s, free_at, is_replying, |_| DROPLET)
+}
+
+/// `create_request` takes the number of earlier requests of the same client.
+fn serve_requests(
+    bytes_per_s: f64,
+    mut free_at: Duration,
+    is_replying: impl Fn(ConnectionId) -> bool,
+    create_request: impl Fn(u64) -> Request,
+) -> (f64, Duration) {
     let (mut server, actions) = (ServeQueue::new(MAX_UNSENT_BYTES), &mut Actions::default());
+    server.set_chain(MAX_NEW_BLOCK_COUNT, 0, Load::Idle);
+    let mut request_counts = vec![0..; CLIENT_COUNT as usize];
     // Each entry is a request, or the reply to an echo.
     let mut arrivals: VecDeque<_> = (0..16 * CLIENT_COUNT)
         .map(|index| (Duration::ZERO, ConnectionId(index % CLIENT_COUNT), None))
@@ -30,7 +43,14 @@ fn run_uplink(
                 Some(id) => server.handle_echo_reply(now, (connection, id), now.as_millis() as u64, actions),
                 None => {
                     let id = RequestId::new(next_id, false);
-                    server.handle_request(now, (connection, &create_peer(connection)), id, DROPLET, actions)
+                    let request = create_request(request_counts[connection.0 as usize].next().unwrap());
+                    server.handle_request(
+                        now,
+                        (connection, &create_peer(connection), STANDING),
+                        id,
+                        request,
+                        actions,
+                    )
                 }
             }
         }
@@ -64,6 +84,16 @@ fn run_uplink(
 #[test]
 fn window_fills_any_uplink_with_a_short_queue() {
     let results = [300e3, 3e6, 100e6].map(|bytes_per_s| run_uplink(bytes_per_s, Duration::ZERO, |_| true));
+    for (utilization, max_queue_time) in results {
+        assert!(utilization > 0.95 && max_queue_time < MAX_QUEUE_TIME, "{results:?}");
+    }
+}
+
+#[test]
+fn new_pieces_fill_any_uplink_with_a_short_queue() {
+    let create_piece = |count| Request::BodyPiece { height: count / 64, index: (count % 64) as u8 };
+    let results = [300e3, 3e6, 10e6]
+        .map(|bytes_per_s| serve_requests(bytes_per_s, Duration::ZERO, |_| true, create_piece));
     for (utilization, max_queue_time) in results {
         assert!(utilization > 0.95 && max_queue_time < MAX_QUEUE_TIME, "{results:?}");
     }

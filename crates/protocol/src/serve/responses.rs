@@ -204,12 +204,12 @@ impl Responses {
         self.iter_unsent().filter(|(_, response)| is_counted(response)).count()
     }
 
-    /// Whether `slot_bytes` admit any response of history, and whether they admit a small one. A response counts as
+    /// Whether `slot_bytes` admit any response, and whether they admit a small one. A response counts as
     /// stalled only if it was so at `idle_at`, since a slow uplink delays it just as a slow client does.
     pub(super) fn find_free_slots(&self, idle_at: Duration, slot_bytes: u64) -> (bool, bool) {
         let stall_timeout = self.get_stall_timeout();
         let holds_slot = |response: &&Response| {
-            response.classified.class != Class::Relay && idle_at < response.started_at + stall_timeout
+            response.classified.tier.is_some() && idle_at < response.started_at + stall_timeout
         };
         let (mut used_bytes, mut small_bytes) = (0, 0);
         for Response { classified: ClassifiedRequest { byte_count, .. }, is_sent, .. } in
@@ -221,6 +221,17 @@ impl Responses {
         }
         let small_slot_bytes = slot_bytes / SMALL_SLOT_DIVISOR;
         (used_bytes - small_bytes.min(small_slot_bytes) < slot_bytes, small_bytes < small_slot_bytes)
+    }
+
+    /// Whether a new body may start although the slots are full, so that nothing that shrinks them stops relay.
+    pub(super) fn has_reserved_relay_slot(&self, now: Duration, idle_at: Duration) -> bool {
+        let holds_slot = |Response { classified, started_at, .. }: &Response| {
+            classified.class == Class::Relay
+                && classified.tier.is_some()
+                && idle_at < *started_at + RELAY_STALL_TIMEOUT
+                && now < *started_at + STALL_FACTOR * RELAY_STALL_TIMEOUT
+        };
+        !self.entries.values().any(holds_slot)
     }
 
     /// Returns a test of whether a client with a given drain time gets a piece or a small new body. These wait only

@@ -1,4 +1,4 @@
-//! Upload slots: how many bytes of history may be under way (`journal/serving-policy.md`).
+//! Upload slots: how many bytes of history and of new bodies may be under way (`journal/serving-policy.md`).
 //!
 //! TCP controls congestion. Slots only keep the other requests in the fair queue, where they can be ordered and
 //! cancelled. They grow whenever an echo finds the uplink idle while a request waits, whatever the cause, and shrink
@@ -94,8 +94,10 @@ impl Slots {
         }
         self.detect_hidden_overload(now, responses);
         let change_per_s = match (is_busy, is_limiting, self.overloaded_since) {
-            // New blocks or the household cause a queue that holds no history.
-            (true, ..) if responses.iter_bulk_clients().next().is_none() => 0.0,
+            // Whole bodies or the household cause a queue that no slot holds.
+            (true, ..) if responses.entries.values().all(|response| response.classified.tier.is_none()) => {
+                0.0
+            }
             (true, ..) => -f64::max(
                 MAX_DECLINE_PER_S * (delay_s / MAX_DECLINE_DELAY_S).min(1.0).powi(2),
                 STANDING_DECLINE_PER_S * self.busy_fraction.powi(STANDING_EXPONENT),

@@ -25,6 +25,10 @@ pub(super) const PEER: PeerInfo = PeerInfo {
     handshake_rtt: Duration::ZERO,
 };
 
+/// An old connection that has supplied nothing.
+pub(super) const STANDING: Standing =
+    Standing { connection_age: Duration::MAX, supplied_bytes: 0, stores_data: false };
+
 /// A loopback client with an address of its own.
 pub(super) fn create_peer(connection: ConnectionId) -> PeerInfo {
     PeerInfo { address: SocketAddr::from(([127, 1, 0, connection.0 as u8], 1)), ..PEER }
@@ -116,7 +120,13 @@ fn run_server(uplink_bytes_per_s: f64, clients: &mut [TestClient], step: Duratio
                     PeerInfo { address, subnet: Subnet::from_ip(address.ip()), ..PEER }
                 });
                 let request = client.request.clone().unwrap_or(DROPLET);
-                server.handle_request(now, (connection, &peer), RequestId(next_id), request, &mut actions);
+                server.handle_request(
+                    now,
+                    (connection, &peer, STANDING),
+                    RequestId(next_id),
+                    request,
+                    &mut actions,
+                );
             }
         }
         poll_server(&mut server, now, clients.len() as u64, &mut actions);
@@ -283,12 +293,18 @@ fn headers_overtake_waiting_droplets() {
     let (mut server, mut actions, now) =
         (ServeQueue::new(MAX_UNSENT_BYTES), Actions::default(), Duration::ZERO);
     for index in 0..10 {
-        server.handle_request(now, (ConnectionId(index), &PEER), RequestId(index), DROPLET, &mut actions);
+        server.handle_request(
+            now,
+            (ConnectionId(index), &PEER, STANDING),
+            RequestId(index),
+            DROPLET,
+            &mut actions,
+        );
     }
     assert!(drain_actions(&mut actions).0.len() < 10);
     server.handle_request(
         now,
-        (ConnectionId(0), &PEER),
+        (ConnectionId(0), &PEER, STANDING),
         RequestId(99),
         Request::Headers { heights: 0..256 },
         &mut actions,
@@ -301,8 +317,9 @@ fn cancelled_request_gets_exactly_one_refusal() {
     let (mut server, mut actions, now) =
         (ServeQueue::new(MAX_UNSENT_BYTES), Actions::default(), Duration::ZERO);
     let connection = ConnectionId(0);
-    (0..2)
-        .for_each(|id| server.handle_request(now, (connection, &PEER), RequestId(id), DROPLET, &mut actions));
+    (0..2).for_each(|id| {
+        server.handle_request(now, (connection, &PEER, STANDING), RequestId(id), DROPLET, &mut actions)
+    });
     [0, 1, 1, 7].into_iter().for_each(|id| server.handle_cancel(connection, RequestId(id), &mut actions));
     server.handle_served(now, (connection, RequestId(0)), Ok(vec![0].into()), &mut actions);
     assert_eq!(
@@ -317,7 +334,13 @@ fn background_requests_get_only_idle_capacity() {
     let (mut server, mut actions) = (ServeQueue::new(MAX_UNSENT_BYTES), Actions::default());
     let ids = [RequestId::new(0, true), RequestId::new(1, false), RequestId::new(2, true)];
     for (index, id) in (0..).zip(ids) {
-        server.handle_request(Duration::ZERO, (ConnectionId(index), &PEER), id, DROPLET, &mut actions);
+        server.handle_request(
+            Duration::ZERO,
+            (ConnectionId(index), &PEER, STANDING),
+            id,
+            DROPLET,
+            &mut actions,
+        );
     }
     assert_eq!(drain_actions(&mut actions), (vec![ids[0].0], vec![(ids[2].0, BUSY)]));
 }
@@ -331,7 +354,13 @@ fn requests_past_the_limits_are_refused() {
         Request::Bodies { heights: 0..u64::MAX },
         Request::Bodies { heights: 3..3 },
     ] {
-        server.handle_request(Duration::ZERO, (ConnectionId(0), &PEER), RequestId(0), request, &mut actions);
+        server.handle_request(
+            Duration::ZERO,
+            (ConnectionId(0), &PEER, STANDING),
+            RequestId(0),
+            request,
+            &mut actions,
+        );
         assert_eq!(drain_actions(&mut actions), (vec![], vec![(0, Refusal::Unavailable)]));
     }
 }
@@ -397,11 +426,17 @@ fn list_served_indices(requests: &[(u64, Request)]) -> Vec<u64> {
         (ServeQueue::new(MAX_UNSENT_BYTES), &mut Actions::default(), Duration::ZERO);
     server.set_chain(1000, 100, Load::Idle);
     let first_id = RequestId(requests.len() as u64);
-    server.handle_request(now, (ConnectionId(first_id.0), &PEER), first_id, DROPLET, actions);
+    server.handle_request(now, (ConnectionId(first_id.0), &PEER, STANDING), first_id, DROPLET, actions);
     // Each request has a connection of its own, as under a new key.
     for (index, (client, request)) in (0..).zip(requests) {
         let peer = create_peer(ConnectionId(*client));
-        server.handle_request(now, (ConnectionId(index), &peer), RequestId(index), request.clone(), actions);
+        server.handle_request(
+            now,
+            (ConnectionId(index), &peer, STANDING),
+            RequestId(index),
+            request.clone(),
+            actions,
+        );
     }
     let mut order = Vec::new();
     for _ in 0..=requests.len() {
@@ -430,12 +465,16 @@ fn new_piece_passes_history_only_once_for_each_host() {
         let peer = create_peer(ConnectionId(client));
         server.handle_request(
             Duration::ZERO,
-            (ConnectionId(index), &peer),
+            (ConnectionId(index), &peer, STANDING),
             RequestId(index),
             request,
             &mut actions,
         );
         server.handle_sent(Duration::ZERO, (ConnectionId(index), RequestId(index)), &mut actions);
+        // The first droplet keeps the slots full.
+        if index > 0 {
+            server.responses.finish_response(Duration::ZERO, (ConnectionId(index), RequestId(index)));
+        }
     }
     assert_eq!(drain_actions(&mut actions), (vec![0, 1, 3, 4], vec![]));
 }
@@ -454,7 +493,7 @@ fn reply_must_match_the_connection_and_a_sent_response() {
         (ServeQueue::new(MAX_UNSENT_BYTES), &mut Actions::default(), Duration::ZERO);
     let [first, second] = [0, 1].map(|index| (ConnectionId(index), RequestId(index)));
     for (connection, id) in [first, second] {
-        server.handle_request(now, (connection, &create_peer(connection)), id, DROPLET, actions);
+        server.handle_request(now, (connection, &create_peer(connection), STANDING), id, DROPLET, actions);
     }
     server.handle_echo_reply(now, first, 0, actions);
     server.handle_sent(now, first, actions);
@@ -478,6 +517,7 @@ fn client_gets_half_of_its_share_beside_greedy_ones_with_four_shares() {
                 request: DROPLET,
                 group,
                 class,
+                tier: None,
                 weight,
                 byte_count: DROPLET_BYTES,
             },
@@ -516,7 +556,13 @@ fn overflowing_queues_leave_a_client_half_of_its_share_beside_greedy_ones_with_f
                 let epoch = if index == 0 { 0 } else { epoch_count * 3 / 4 + step };
                 let request = Request::Droplet { epoch, droplet: DropletId { slice: 0, slot: 0 } };
                 senders.push((id, connection));
-                server.handle_request(now, (connection, &create_peer(connection)), id, request, actions);
+                server.handle_request(
+                    now,
+                    (connection, &create_peer(connection), STANDING),
+                    id,
+                    request,
+                    actions,
+                );
             }
             let find_key = |id: u64| senders[senders.partition_point(|sender| sender.0.0 < id)];
             let (started_ids, refusals) = drain_actions(actions);

@@ -95,6 +95,7 @@ impl Fetcher {
         self.verified_bytes += byte_count;
         if let Some(peer) = self.peers.get_mut(connection) {
             peer.record_verified_response();
+            peer.supplied_bytes += byte_count;
             peering.note_useful(connection);
         }
     }

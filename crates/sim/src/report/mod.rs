@@ -68,7 +68,7 @@ pub struct GroupProfile {
     pub key_alarm_count: usize,
     /// The nodes that end with a slice which a false manifest has forged.
     pub forged_slice_count: usize,
-    /// The node that took longest to be ready, for `--trace-node`.
+    /// The node that took longest to be ready, or in a stored group the one with the greatest tip lag, for `--trace-node`.
     pub slowest_node: Option<String>,
     /// The used fraction of the uplinks over the run, for each quarter of the nodes from the slowest to the fastest.
     pub uplink_utilization_quartiles: Vec<f64>,
@@ -244,7 +244,10 @@ fn build_profile(world: &World, all_nodes: &[Node], is_joiner: bool, series: Gro
             .count(),
         forged_slice_count: nodes.iter().filter(|node| !node.store.keys.forged_epochs.is_empty()).count(),
         slowest_node: (nodes.iter())
-            .max_by_key(|node| node.observer.milestones_ns[Milestone::Ready].unwrap_or(u64::MAX))
+            .max_by_key(|node| {
+                let max_lag = node.observer.tip_lags.iter().max().filter(|_| !is_joiner);
+                (max_lag, node.observer.milestones_ns[Milestone::Ready].unwrap_or(u64::MAX))
+            })
             .map(|node| world.plans[node.index].name.clone()),
         joins: JoinProfile::measure(world, all_nodes, nodes),
         series: series.samples,

@@ -1,0 +1,183 @@
+//! The shares of the upload slots, by what the server knows of a client (`journal/serving-tiers.md`).
+//!
+//! A client can be below its own share at every server, and still take many copies of the chain from the network. So
+//! the clients of one tier divide a bounded share, however many they are. A tier also gets what the others leave.
+
+use std::net::IpAddr;
+use std::ops::Range;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::class::{Class, ClassifiedRequest};
+use super::fair_queue::{FairQueue, QueueKey};
+use super::responses::SMALL_RESPONSE_BYTES;
+use crate::fetch::Peer;
+use crate::peers::PeerInfo;
+use crate::wire::ids::{ConnectionId, PeerKey, RequestId};
+use crate::wire::message::Request;
+
+/// A further key at an address is on probation until it supplies data, or its connection has this age. A liar that changes
+/// its key after each ban also loses what it has fetched, and asks for it again.
+const PROBATION_TIME: Duration = Duration::from_secs(30);
+/// Bounds the memory of the first keys to about 400 KiB. Past it, all are forgotten.
+const MAX_ADDRESS_COUNT: usize = 3584;
+/// Each supplied byte earns this many in [`Tier::SupplierRelay`], so one piece earns about one body.
+const RECIPROCATION_FACTOR: u64 = 32;
+/// The weight of a request for data that its client claims to store. A read fits in the credit of an idle flow.
+const STORED_DATA_WEIGHT: f64 = 1.0 / 16.0;
+
+/// What the server knows of the sender of a request.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Standing {
+    pub(crate) connection_age: Duration,
+    /// The verified bytes that the client has sent on this connection.
+    pub(crate) supplied_bytes: u64,
+    /// Whether the client is not syncing and announces that it stores the epoch or the body that it requests.
+    pub(crate) stores_data: bool,
+}
+
+impl Standing {
+    pub(crate) fn new(now: Duration, peer: &Peer, request: &Request) -> Self {
+        let stores_data = match *request {
+            Request::Droplet { epoch, .. } => peer.has_slice(epoch),
+            Request::Bodies { heights: Range { start: height, .. } } | Request::BodyPiece { height, .. } => {
+                peer.announcement.raw_heights.contains(&height)
+            }
+            _ => false,
+        };
+        Self {
+            connection_age: now - peer.connected_at,
+            supplied_bytes: peer.supplied_bytes,
+            stores_data: stores_data && !peer.is_syncing(),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Tier {
+    /// New bodies for clients that supply this node.
+    SupplierRelay,
+    /// New bodies for other clients.
+    Relay,
+    /// Droplets, old bodies and metadata.
+    History,
+    /// Bodies and droplets for a client that may have changed its key.
+    Probation,
+}
+
+const TIERS: [Tier; 4] = [Tier::SupplierRelay, Tier::Relay, Tier::History, Tier::Probation];
+
+impl Tier {
+    fn get_share(self) -> f64 {
+        match self {
+            Self::SupplierRelay => 2.0,
+            Self::Relay => 0.5,
+            Self::History => 1.0,
+            Self::Probation => 1.0 / 32.0,
+        }
+    }
+}
+
+/// Fair queues for the requests that wait for a slot, served by start-time fair queueing among the tiers.
+#[derive(Debug, Default)]
+pub(super) struct TieredQueue {
+    queues: [FairQueue; TIERS.len()],
+    /// The virtual time at which each tier's next response may start.
+    tags: [f64; TIERS.len()],
+    virtual_time: f64,
+    /// What each connection has got in [`Tier::SupplierRelay`].
+    reciprocated_bytes: FxHashMap<ConnectionId, u64>,
+    /// The key under which each address made its first request.
+    first_keys: FxHashMap<IpAddr, PeerKey>,
+}
+
+impl TieredQueue {
+    pub(super) fn is_empty(&self) -> bool {
+        self.queues.iter().all(FairQueue::is_empty)
+    }
+
+    pub(super) fn iter_keys(&self) -> impl Iterator<Item = QueueKey> {
+        self.queues.iter().flat_map(FairQueue::iter_keys)
+    }
+
+    pub(super) fn count_requests(&self, connection: ConnectionId) -> usize {
+        self.queues.iter().map(|queue| queue.count_requests(connection)).sum()
+    }
+
+    pub(super) fn push(
+        &mut self,
+        (connection, peer, standing): (ConnectionId, &PeerInfo, Standing),
+        mut request: ClassifiedRequest,
+    ) {
+        let reciprocated_bytes = self.reciprocated_bytes.get(&connection).copied().unwrap_or(0);
+        let has_supplied = standing.supplied_bytes > SMALL_RESPONSE_BYTES;
+        if self.first_keys.len() == MAX_ADDRESS_COUNT {
+            self.first_keys.clear();
+        }
+        let is_further_key = *self.first_keys.entry(peer.address.ip()).or_insert(peer.key) != peer.key;
+        let tier = match request.class {
+            Class::Metadata => Tier::History,
+            Class::Bulk if standing.stores_data => {
+                request.weight = STORED_DATA_WEIGHT;
+                Tier::History
+            }
+            _ if is_further_key && !has_supplied && standing.connection_age < PROBATION_TIME => {
+                Tier::Probation
+            }
+            Class::Bulk => Tier::History,
+            Class::Relay
+                if has_supplied && reciprocated_bytes < RECIPROCATION_FACTOR * standing.supplied_bytes =>
+            {
+                Tier::SupplierRelay
+            }
+            Class::Relay => Tier::Relay,
+        };
+        request.tier = Some(tier);
+        self.queues[tier as usize].push(connection, request);
+    }
+
+    /// Returns the first result of `find_key`, which visits the tiers in the order in which they are due.
+    pub(super) fn find_key(
+        &mut self,
+        mut find_key: impl FnMut(Tier, &mut FairQueue) -> Option<QueueKey>,
+    ) -> Option<(Tier, QueueKey)> {
+        let mut tiers = TIERS;
+        tiers.sort_by(|&left, &right| self.get_start(left).total_cmp(&self.get_start(right)));
+        tiers.into_iter().find_map(|tier| Some((tier, find_key(tier, &mut self.queues[tier as usize])?)))
+    }
+
+    pub(super) fn pop(&mut self, tier: Tier, key: QueueKey) -> Option<ClassifiedRequest> {
+        let request = self.queues[tier as usize].pop(key)?;
+        self.virtual_time = self.get_start(tier);
+        self.tags[tier as usize] = self.virtual_time + request.byte_count as f64 / tier.get_share();
+        if tier == Tier::SupplierRelay {
+            *self.reciprocated_bytes.entry(key.0).or_default() += request.byte_count;
+        }
+        Some(request)
+    }
+
+    /// Corrects the charge for a request of `tier` whose size was estimated at `estimated_bytes`.
+    pub(super) fn correct_charge(&mut self, tier: Tier, request: &ClassifiedRequest, estimated_bytes: u64) {
+        self.tags[tier as usize] += (request.byte_count as f64 - estimated_bytes as f64) / tier.get_share();
+        self.queues[tier as usize].correct_charge(request, estimated_bytes);
+    }
+
+    pub(super) fn remove_request(
+        &mut self,
+        connection: ConnectionId,
+        id: RequestId,
+    ) -> Option<ClassifiedRequest> {
+        self.queues.iter_mut().find_map(|queue| queue.remove_request(connection, id))
+    }
+
+    /// Returns the requests that it has removed.
+    pub(super) fn remove_client(&mut self, connection: ConnectionId) -> Vec<ClassifiedRequest> {
+        self.reciprocated_bytes.remove(&connection);
+        self.queues.iter_mut().flat_map(|queue| queue.remove_client(connection)).collect()
+    }
+
+    fn get_start(&self, tier: Tier) -> f64 {
+        self.tags[tier as usize].max(self.virtual_time)
+    }
+}

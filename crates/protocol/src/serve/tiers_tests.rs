@@ -1,0 +1,101 @@
+//! The order in which a full uplink serves clients of different standing.
+
+use std::collections::VecDeque;
+
+use cistern_code::DropletId;
+
+use super::tests::{DROPLET, MAX_UNSENT_BYTES, STANDING, create_peer};
+use super::*;
+use crate::wire::ids::PeerKey;
+use crate::wire::message::MAX_NEW_BLOCK_COUNT;
+
+const RESPONSE_BYTES: usize = 64 << 10;
+const RESPONSE_COUNT: usize = 1000;
+/// All later clients change their key after their first request.
+const FIRST_CLIENT_COUNT: usize = 4;
+const SUPPLIER: Standing = Standing { supplied_bytes: 100 << 20, ..STANDING };
+const NEW_CONNECTION: Standing = Standing { connection_age: Duration::ZERO, ..STANDING };
+const STORING: Standing = Standing { stores_data: true, ..NEW_CONNECTION };
+
+/// Takes the number of earlier requests of the same client.
+type CreateRequest = fn(u64) -> Request;
+
+fn create_piece(count: u64) -> Request {
+    Request::BodyPiece { height: count / 64, index: (count % 64) as u8 }
+}
+
+fn create_droplet(_: u64) -> Request {
+    DROPLET
+}
+
+/// Keeps four requests of each client outstanding, and returns the index of the client of each response.
+fn list_served_clients(clients: &[(Standing, CreateRequest)]) -> Vec<usize> {
+    let (mut server, actions, now) =
+        (ServeQueue::new(MAX_UNSENT_BYTES), &mut Actions::default(), Duration::ZERO);
+    server.set_chain(MAX_NEW_BLOCK_COUNT, 0, Load::Idle);
+    let mut request_counts = vec![0..; clients.len()];
+    let mut send_request = |server: &mut ServeQueue, actions: &mut Actions, index: usize| {
+        let (connection, count) = (ConnectionId(index as u64), request_counts[index].next().unwrap());
+        let (standing, create_request) = clients[index];
+        let key = PeerKey([u8::from(count > 0 && index >= FIRST_CLIENT_COUNT); 32]);
+        let client = (connection, &PeerInfo { key, ..create_peer(connection) }, standing);
+        server.handle_request(now, client, RequestId::new(count, false), create_request(count), actions);
+    };
+    (0..4 * clients.len()).for_each(|index| send_request(&mut server, actions, index % clients.len()));
+    let (mut started, mut served_indices) = (VecDeque::new(), Vec::new());
+    while served_indices.len() < RESPONSE_COUNT {
+        while let Some(action) = actions.pop() {
+            if let Action::Run(Job::Serve { connection, id, .. }) = action {
+                server.handle_served(now, (connection, id), Ok(vec![0; RESPONSE_BYTES].into()), actions);
+                started.push_back((connection, id));
+            }
+        }
+        let key = started.pop_front().unwrap();
+        server.responses.finish_response(now, key);
+        served_indices.push(key.0.0 as usize);
+        send_request(&mut server, actions, key.0.0 as usize);
+    }
+    served_indices
+}
+
+/// Returns the share of the first clients, which are `first`, beside 100 that are `others`.
+fn measure_share(first: (Standing, CreateRequest), others: (Standing, CreateRequest)) -> f64 {
+    let served_indices = list_served_clients(&[vec![first; FIRST_CLIENT_COUNT], vec![others; 100]].concat());
+    served_indices.iter().filter(|&&index| index < FIRST_CLIENT_COUNT).count() as f64 / RESPONSE_COUNT as f64
+}
+
+#[test]
+fn new_connections_of_further_keys_divide_a_small_share_and_do_not_starve() {
+    for create_request in [create_piece, create_droplet] {
+        let share = measure_share((NEW_CONNECTION, create_droplet), (NEW_CONNECTION, create_request));
+        // The others get 100 responses under their first keys, and then a 33rd.
+        assert!((0.85..0.89).contains(&share), "{share}");
+    }
+}
+
+#[test]
+fn clients_that_supply_nothing_divide_a_bounded_share_of_relay() {
+    let share = measure_share((SUPPLIER, create_piece), (STANDING, create_piece));
+    assert!((0.75..0.85).contains(&share), "suppliers got {share}");
+    let share = measure_share((STANDING, create_droplet), (STANDING, create_piece));
+    assert!((0.45..0.7).contains(&share), "joiners got {share}");
+}
+
+#[test]
+fn one_supplied_piece_earns_a_bounded_priority() {
+    let standing = Standing { supplied_bytes: RESPONSE_BYTES as u64, ..STANDING };
+    let share = measure_share((standing, create_piece), (STANDING, create_piece));
+    assert!((0.12..0.2).contains(&share), "{share}");
+}
+
+#[test]
+fn client_that_stores_the_epoch_gets_its_first_droplets_at_once_and_then_a_low_weight() {
+    let create_read: CreateRequest =
+        |_| Request::Droplet { epoch: 1, droplet: DropletId { slice: 0, slot: 0 } };
+    let clients =
+        [vec![(STANDING, create_droplet as CreateRequest); 10], vec![(STORING, create_read)]].concat();
+    let served_indices = list_served_clients(&clients);
+    let count_reads = |indices: &[usize]| indices.iter().filter(|&&index| index == 10).count();
+    assert!(count_reads(&served_indices[..8]) >= 2, "{served_indices:?}");
+    assert!((5..20).contains(&count_reads(&served_indices)), "{served_indices:?}");
+}
