@@ -1,4 +1,4 @@
-//! AES-128-GCM from the library that is faster on this CPU (journal/transport.md).
+//! ChaCha20-Poly1305, and AES-128-GCM from the library that is faster on this CPU (journal/transport.md).
 //!
 //! AWS-LC uses the vector AES instructions only together with AVX-512. `ring` uses them with AVX2, but never
 //! with wider vectors, and works only in place.
@@ -20,8 +20,14 @@ pub(super) enum Cipher {
 
 impl Cipher {
     /// Returns `None` unless `key` has 16 bytes.
-    pub(super) fn new(key: &[u8]) -> Option<Self> {
+    pub(super) fn new_aes(key: &[u8]) -> Option<Self> {
         if has_vector_aes_without_avx512() { Self::with_ring(key) } else { Self::with_aws_lc(key) }
+    }
+
+    /// Returns `None` unless `key` has 32 bytes.
+    pub(super) fn new_chacha(key: &[u8]) -> Option<Self> {
+        let key = aws_lc::UnboundKey::new(&aws_lc::CHACHA20_POLY1305, key).ok()?;
+        Some(Self::AwsLc(aws_lc::LessSafeKey::new(key)))
     }
 
     fn with_aws_lc(key: &[u8]) -> Option<Self> {
@@ -48,7 +54,7 @@ impl Cipher {
                 let (ciphertext, trailer) = output.split_at_mut(content.len());
                 let aad = aws_lc::Aad::from(associated_data);
                 key.seal_out_of_place_scatter(nonce, aad, content, ciphertext, &[last_byte], trailer)
-                    .expect("output has the length that AES-GCM requires");
+                    .expect("output has the length that the cipher requires");
             }
             Self::Ring(key) => {
                 let nonce = ring_aead::Nonce::assume_unique_for_key(nonce);
@@ -82,6 +88,14 @@ impl Cipher {
             }
         }
     }
+}
+
+/// Returns whether AWS-LC runs AES-GCM on instructions for it. `OPENSSL_ia32cap` and `OPENSSL_armcap` can mask them.
+#[expect(unsafe_code, reason = "aws-lc-rs does not wrap this function")]
+pub(super) fn has_aes_instructions() -> bool {
+    aws_lc_rs::init();
+    // SAFETY: the function has no parameters, and only reads the CPU features that `init` has detected.
+    unsafe { aws_lc_sys::EVP_has_aes_hardware() != 0 }
 }
 
 fn has_vector_aes_without_avx512() -> bool {

@@ -1,4 +1,4 @@
-//! TLS 1.3 record protection (RFC 8446, section 5.2) with AES-128-GCM.
+//! TLS 1.3 record protection (RFC 8446, section 5.2).
 //!
 //! rustls's own record layer copies through buffers that each connection keeps. With this one, all
 //! connections share one buffer (journal/transport.md).
@@ -77,13 +77,16 @@ impl RecordKey {
     pub(super) fn new(
         (sequence_number, secrets): (u64, ConnectionTrafficSecrets),
     ) -> Result<Self, rustls::Error> {
-        if let ConnectionTrafficSecrets::Aes128Gcm { key, iv } = secrets
-            && let Some(cipher) = Cipher::new(key.as_ref())
-            && let Ok(iv) = iv.as_ref().try_into()
-        {
-            return Ok(Self { cipher, iv, sequence_number });
-        }
-        Err(rustls::PeerIncompatible::NoCipherSuitesInCommon.into())
+        let (cipher, iv) = match &secrets {
+            ConnectionTrafficSecrets::Aes128Gcm { key, iv } => (Cipher::new_aes(key.as_ref()), iv.as_ref()),
+            ConnectionTrafficSecrets::Chacha20Poly1305 { key, iv } => {
+                (Cipher::new_chacha(key.as_ref()), iv.as_ref())
+            }
+            _ => (None, &[][..]),
+        };
+        let (cipher, iv) =
+            cipher.zip(iv.try_into().ok()).ok_or(rustls::PeerIncompatible::NoCipherSuitesInCommon)?;
+        Ok(Self { cipher, iv, sequence_number })
     }
 
     /// Encrypts `content` into the first [`get_sealed_bytes`] of `output`, and returns that size.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use cistern_protocol::PeerKey;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
+use rustls::crypto::aws_lc_rs::cipher_suite::{TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256};
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs as provider};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
@@ -16,10 +17,11 @@ use rustls::sign::CertifiedKey;
 use rustls::version::TLS13;
 use rustls::{
     CertificateError, ClientConfig, ClientConnection, Connection, ContentType, DigitallySignedStruct,
-    DistinguishedName, Error, ServerConfig, ServerConnection, SignatureScheme,
+    DistinguishedName, Error, ServerConfig, ServerConnection, SignatureScheme, SupportedCipherSuite,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
+use super::cipher::has_aes_instructions;
 use super::counters::TrafficCounters;
 use super::hooks::{ByteStream, RemoteEndpoint};
 use super::record::{self, RECORD_HEADER_BYTES, RecordKey};
@@ -56,8 +58,26 @@ pub struct TlsEndpoint {
 impl TlsEndpoint {
     /// Creates the configurations that prove the ed25519 key `secret_key`.
     pub fn new(secret_key: &[u8; 32]) -> Result<Self, Error> {
+        Self::with_cpu(secret_key, has_aes_instructions())
+    }
+
+    /// Like [`new`](Self::new). A connection uses ChaCha20 unless both sides have AES instructions, or one has only AES.
+    pub fn with_cpu(secret_key: &[u8; 32], has_aes_instructions: bool) -> Result<Self, Error> {
+        let mut cipher_suites = vec![TLS13_CHACHA20_POLY1305_SHA256, TLS13_AES_128_GCM_SHA256];
+        if has_aes_instructions {
+            cipher_suites.reverse();
+        }
+        Self::with_cipher_suites(secret_key, cipher_suites)
+    }
+
+    /// Like [`new`](Self::new), with `cipher_suites` in the order of preference.
+    pub fn with_cipher_suites(
+        secret_key: &[u8; 32],
+        cipher_suites: Vec<SupportedCipherSuite>,
+    ) -> Result<Self, Error> {
+        let prefers_chacha = cipher_suites.first() == Some(&TLS13_CHACHA20_POLY1305_SHA256);
         let provider = Arc::new(CryptoProvider {
-            cipher_suites: vec![provider::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            cipher_suites,
             kx_groups: vec![provider::kx_group::X25519],
             ..provider::default_provider()
         });
@@ -82,6 +102,7 @@ impl TlsEndpoint {
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity)));
         server.alpn_protocols = vec![ALPN_PROTOCOL.to_vec()];
         server.session_storage = Arc::new(NoServerSessionStorage {});
+        server.ignore_client_order = prefers_chacha;
         server.send_tls13_tickets = 0;
         server.enable_secret_extraction = true;
 

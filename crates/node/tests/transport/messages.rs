@@ -1,9 +1,12 @@
 //! Handshakes and the delivery of messages.
 
-use cistern_node::internal::TransportConfig;
+use cistern_node::internal::{TlsEndpoint, TransportConfig};
 use cistern_protocol::{ConnectionId, Control, DialFailure, Event, Message, PeerKey, RequestId, wire};
 use ed25519_dalek::SigningKey;
+use rustls::crypto::aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256;
+use rustls::pki_types::ServerName;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::harness::*;
 
@@ -114,8 +117,40 @@ async fn port_is_free_right_after_shutdown() {
 
 #[tokio::test]
 async fn records_interoperate_with_rustls_in_both_directions() {
+    for has_aes_instructions in [true, false] {
+        exchange_records(TlsEndpoint::with_cpu(&[9; 32], has_aes_instructions).unwrap()).await;
+    }
+}
+
+#[tokio::test]
+async fn chacha_is_negotiated_if_either_side_lacks_aes_instructions_and_both_have_it() {
+    // `None` stands for release 0.2.0, which has only AES.
+    let cases = [Some(true), Some(false), None];
+    for (client, server) in cases.into_iter().flat_map(|client| cases.map(|server| (client, server))) {
+        let create_endpoint = |case: Option<bool>| match case {
+            Some(has_aes_instructions) => TlsEndpoint::with_cpu(&[9; 32], has_aes_instructions).unwrap(),
+            None => TlsEndpoint::with_cipher_suites(&[9; 32], vec![TLS13_AES_128_GCM_SHA256]).unwrap(),
+        };
+        let (client_stream, server_stream) = tokio::io::duplex(1 << 16);
+        let name = ServerName::try_from("127.0.0.1").unwrap();
+        let (stream, _) = tokio::try_join!(
+            TlsConnector::from(create_endpoint(client).client).connect(name, client_stream),
+            TlsAcceptor::from(create_endpoint(server).server).accept(server_stream)
+        )
+        .unwrap();
+        let uses_aes = stream.get_ref().1.negotiated_cipher_suite() == Some(TLS13_AES_128_GCM_SHA256);
+        assert_eq!(
+            uses_aes,
+            client.zip(server).is_none_or(|pair| pair == (true, true)),
+            "{client:?}, {server:?}"
+        );
+    }
+}
+
+async fn exchange_records(peer: TlsEndpoint) {
     let mut node = Endpoint::bind(&create_config(2));
-    let mut peer = node.connect_raw_peer().await;
+    let mut peer = node.run_during(connect_tls(node.get_address(), peer.client)).await.unwrap();
+    assert!(matches!(node.receive_event().await, Event::Connected { .. }));
     let byte_count = 5 * RECORD_BYTES + 3;
 
     // rustls cuts records with no regard to frames, so they straddle both ends of the part.
