@@ -23,7 +23,7 @@ const SCRUB_INTERVAL: Duration = Duration::from_secs(5);
 /// At this rate one pass over the 164 GB slice of a 14 TB chain takes 3.6 days.
 const SCRUB_BYTES_PER_SECOND: u64 = 512 << 10;
 
-/// For the unsaved bodies of a node that a ledger feeds. One pass over 2 GB takes 4 minutes.
+/// For the unsaved bodies of a node that a ledger feeds, while the page cache has them. One pass over 2 GB takes 4 minutes.
 const SUBMITTED_SCRUB_BYTES_PER_SECOND: u64 = 8 << 20;
 
 /// Headers are checked once after each start, since damage hides all later blocks. 7 million take 7 minutes.

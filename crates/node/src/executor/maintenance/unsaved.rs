@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 use cistern_code::BufferPool;
 use cistern_store::{Store, StoreError};
 
+use super::SCRUB_BYTES_PER_SECOND;
+
 /// The time between two passes.
 const PASS_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -14,17 +16,17 @@ const PASS_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_STEP_BODY_COUNT: u64 = 4096;
 
 pub(super) struct UnsavedScrub {
-    next_height: u64,
-    step_at: Instant,
+    checksum_pass: Pass,
+    device_pass: Pass,
 }
 
 impl UnsavedScrub {
     pub(super) fn new(step_at: Instant) -> Self {
-        Self { next_height: 0, step_at }
+        Self { checksum_pass: Pass::new(step_at), device_pass: Pass::new(step_at) }
     }
 
-    /// Reads the next bodies if they are due: as many as take one second at `bytes_per_second`, and at least one.
-    /// If `reads_device`, it also reads them past the page cache.
+    /// Reads the next bodies if they are due, at `bytes_per_second` if the page cache has them. If `reads_device`, a
+    /// slower pass also reads them past the page cache.
     pub(super) fn scrub_bodies(
         &mut self,
         store: &Store,
@@ -32,6 +34,35 @@ impl UnsavedScrub {
         now: Instant,
         bytes_per_second: u64,
         reads_device: bool,
+    ) -> Result<(), StoreError> {
+        self.checksum_pass
+            .run_step(store, now, bytes_per_second, |heights| store.scrub_bodies(heights, pool))?;
+        if !reads_device {
+            return Ok(());
+        }
+        self.device_pass
+            .run_step(store, now, SCRUB_BYTES_PER_SECOND, |heights| store.repair_device_copies(heights))
+    }
+}
+
+/// A repeated pass over the unsaved bodies. It reads at most `SCRUB_BYTES_PER_SECOND` from the device.
+struct Pass {
+    next_height: u64,
+    step_at: Instant,
+}
+
+impl Pass {
+    fn new(step_at: Instant) -> Self {
+        Self { next_height: 0, step_at }
+    }
+
+    /// Calls `read_bodies` if that is due, with as many as take one second at `bytes_per_second`, and at least one.
+    fn run_step(
+        &mut self,
+        store: &Store,
+        now: Instant,
+        bytes_per_second: u64,
+        read_bodies: impl FnOnce(Range<u64>) -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
         if now < self.step_at {
             return Ok(());
@@ -50,11 +81,19 @@ impl UnsavedScrub {
                 break;
             }
         }
-        self.step_at = now + Duration::from_secs(byte_count / bytes_per_second);
-        let heights = heights.start..self.next_height;
-        store.scrub_bodies(heights.clone(), pool)?;
-        if reads_device { store.repair_device_copies(heights) } else { Ok(()) }
+        let initial_device_bytes = count_device_bytes();
+        let result = read_bodies(heights.start..self.next_height);
+        let device_bytes = count_device_bytes().saturating_sub(initial_device_bytes);
+        let delay_s = (byte_count / bytes_per_second).max(device_bytes / SCRUB_BYTES_PER_SECOND);
+        self.step_at = now + Duration::from_secs(delay_s);
+        result
     }
+}
+
+/// Returns the bytes that this thread has read from devices, or 0 if the kernel does not count them.
+fn count_device_bytes() -> u64 {
+    let text = std::fs::read_to_string("/proc/thread-self/io").unwrap_or_default();
+    text.lines().find_map(|line| line.strip_prefix("read_bytes: ")?.parse().ok()).unwrap_or(0)
 }
 
 /// Returns the first range of raw bodies from `first_height` on whose epochs are not saved.
