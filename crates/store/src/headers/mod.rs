@@ -15,6 +15,7 @@ mod read;
 mod restore;
 pub(crate) mod segment;
 pub(crate) mod tip;
+mod tip_file;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -28,6 +29,7 @@ use rangemap::RangeSet;
 
 use self::segment::{HeaderSegment, get_segment_heights, split_heights};
 use self::tip::{ChainState, HeaderTip, PAGE_EPOCH_COUNT};
+use self::tip_file::{StoredTip, WrittenTip, read_tip, sync_frames};
 use crate::certificates::CertificateFiles;
 use crate::directory::Directory;
 use crate::error::{Damage, LostData, Result, StoreError, catch_damage};
@@ -57,6 +59,8 @@ pub(crate) struct HeaderStore {
     pub detached_segments: Vec<HeaderSegment>,
     /// The open segment of the durable tip. It is the only durable copy of its headers until its pack is synced.
     durable_segment: Mutex<Option<Arc<HeaderSegment>>>,
+    /// `None` until this process has written the tip, and after a failed write. Stale frames may follow any other.
+    written_tip: Mutex<Option<WrittenTip>>,
     /// The headers of one segment, by height.
     cached_headers: Mutex<BTreeMap<u64, Header>>,
     /// Held while a reader has a large segment in memory.
@@ -83,36 +87,44 @@ impl HeaderStore {
             lost_tip_height: Some(0),
             detached_segments: Vec::new(),
             durable_segment: Mutex::default(),
+            written_tip: Mutex::default(),
             cached_headers: Mutex::default(),
             large_segment_lock: Mutex::default(),
             append_lock: Mutex::default(),
             durable_page_count: Mutex::default(),
             durable_height: AtomicU64::default(),
         };
-        let tip = catch_damage(store.directory.read_record::<HeaderTip>(&FileKind::HeaderTip.into()))?;
+        let tip = catch_damage(read_tip(&store.directory, &FileKind::HeaderTip.into()))?;
         let mut detached_segment = None;
-        let durable_segment = tip.iter().flatten().next().map(|tip| Arc::new(tip.open_segment.clone()));
+        let durable_segment = tip.iter().flatten().next().map(|tip| Arc::new(tip.segment.clone()));
         match tip {
             Ok(None) => {}
-            Ok(Some(tip)) => match catch_damage(store.read_epoch_pages(tip.page_count))? {
-                Ok(epochs) => {
-                    store.lost_tip_height = None;
-                    *store.durable_page_count.get_mut() = tip.page_count;
-                    *store.durable_height.get_mut() = tip.open_segment.get_heights().end;
-                    *store.state.get_mut() = ChainState::from_tip(tip, epochs);
+            Ok(Some(StoredTip { record: tip, segment })) => {
+                match catch_damage(store.read_epoch_pages(tip.page_count))? {
+                    Ok(epochs) => {
+                        store.lost_tip_height = None;
+                        *store.durable_page_count.get_mut() = tip.page_count;
+                        *store.durable_height.get_mut() = tip.open_segment.get_heights().end;
+                        *store.state.get_mut() = ChainState::from_tip(tip, epochs);
+                        if store.state.get_mut().replay_segment(&*genesis.ledger, segment).is_ok()
+                            && sync_frames(&store.directory).is_ok()
+                        {
+                            *store.durable_height.get_mut() = store.get_next_height();
+                        }
+                    }
+                    Err(page_damage) => {
+                        damage.push(page_damage);
+                        store.lost_tip_height = Some(segment.get_heights().end);
+                        detached_segment = Some(segment);
+                    }
                 }
-                Err(page_damage) => {
-                    damage.push(page_damage);
-                    store.lost_tip_height = Some(tip.open_segment.get_heights().end);
-                    detached_segment = Some(tip.open_segment);
-                }
-            },
+            }
             Err(tip_damage) => damage.push(tip_damage),
         }
         store.replay_packs()?;
-        let preserved_tips = store.directory.read_preserved_records::<HeaderTip>(&FileKind::HeaderTip.into());
+        let preserved_tips = store.directory.read_generations(&FileKind::HeaderTip.into(), read_tip);
         for segment in
-            detached_segment.into_iter().chain(preserved_tips.into_iter().map(|tip| tip.open_segment))
+            detached_segment.into_iter().chain(preserved_tips.into_iter().map(|(_, tip)| tip.segment))
         {
             if segment.get_heights().end > store.get_next_height() {
                 // This fails if the replay ended elsewhere, and then the chain ends there.
@@ -191,13 +203,41 @@ impl HeaderStore {
             result.map_err(|error| self.record_damage(error, pack, None))?;
         }
         let next_height = tip.open_segment.get_heights().end;
-        if next_height == self.get_durable_height()
-            && (next_height == 0
-                || self.directory.is_subdirectory_synced(FileKind::HeaderTip)
-                    && self.directory.has_intact_record(&FileKind::HeaderTip.into())?)
-        {
+        if next_height == self.get_durable_height() && (next_height == 0 || self.is_tip_intact()?) {
             return Ok(());
         }
+        let (written_tip, durable_segment) =
+            (self.written_tip.lock().take(), self.durable_segment.lock().clone());
+        // A replacement of the file may succeed where an overwrite has failed.
+        let appended_tip = written_tip.zip(durable_segment).and_then(|(written_tip, durable_segment)| {
+            written_tip.append_frame(&self.directory, &durable_segment, &tip.open_segment).ok()?
+        });
+        let written_tip = appended_tip.map_or_else(|| self.replace_tip(&tip, &mut durable_page_count), Ok)?;
+        *self.written_tip.lock() = Some(written_tip);
+        *self.durable_segment.lock() = Some(Arc::new(tip.open_segment));
+        self.durable_height.store(next_height, Ordering::SeqCst);
+        Ok(())
+    }
+
+    /// Replaces a synced tip that has frames by one record, in which damage cannot pass for a torn write.
+    pub fn compact_tip(&self) -> Result<()> {
+        let mut durable_page_count = self.durable_page_count.lock();
+        let stored = read_tip(&self.directory, &FileKind::HeaderTip.into())?;
+        if stored.is_some_and(|stored| stored.segment != stored.record.open_segment) {
+            self.written_tip.lock().take();
+            let tip = self.state.read().to_tip();
+            self.replace_tip(&tip, &mut durable_page_count)?;
+        }
+        Ok(())
+    }
+
+    fn is_tip_intact(&self) -> Result<bool> {
+        let tip = catch_damage(read_tip(&self.directory, &FileKind::HeaderTip.into()))?.unwrap_or(None);
+        Ok(self.directory.is_subdirectory_synced(FileKind::HeaderTip)
+            && tip.is_some_and(|tip| tip.segment.get_heights().end == self.get_durable_height()))
+    }
+
+    fn replace_tip(&self, tip: &HeaderTip, durable_page_count: &mut u64) -> Result<WrittenTip> {
         self.save_durable_segment(tip.open_segment.get_index())?;
         for page in *durable_page_count..tip.page_count {
             let epochs =
@@ -205,12 +245,10 @@ impl HeaderStore {
             self.epoch_log.append_frame(0, page, &format::encode_value(&epochs))?;
         }
         self.epoch_log.sync_log(0)?;
-        self.preserve_longer_tip(next_height)?;
-        self.directory.write_record(&FileKind::HeaderTip.into(), &tip)?;
+        self.preserve_longer_tip(tip.open_segment.get_heights().end)?;
+        let written_tip = WrittenTip::write_record(&self.directory, tip)?;
         *durable_page_count = tip.page_count;
-        *self.durable_segment.lock() = Some(Arc::new(tip.open_segment));
-        self.durable_height.store(next_height, Ordering::SeqCst);
-        Ok(())
+        Ok(written_tip)
     }
 
     /// Keeps an intact tip file that the open could not use, if it ends after `next_height`. The next open
@@ -218,8 +256,8 @@ impl HeaderStore {
     fn preserve_longer_tip(&self, next_height: u64) -> Result<()> {
         let id = FileKind::HeaderTip.into();
         if self.lost_tip_height.is_some()
-            && let Ok(Some(tip)) = catch_damage(self.directory.read_record::<HeaderTip>(&id))?
-            && tip.open_segment.get_heights().end > next_height
+            && let Ok(Some(tip)) = catch_damage(read_tip(&self.directory, &id))?
+            && tip.segment.get_heights().end > next_height
         {
             self.directory.preserve_record(&id)?;
         }

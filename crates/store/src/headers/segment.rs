@@ -66,6 +66,14 @@ pub struct HeaderSegment {
     certificates: Vec<StoredCertificate>,
 }
 
+/// What a segment has gained since an earlier state.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct SegmentSuffix {
+    header_count: u16,
+    compact_headers: Bytes,
+    certificates: Vec<StoredCertificate>,
+}
+
 impl HeaderSegment {
     /// Parses the payload of a pack's frame. It allocates in proportion to the length of `bytes`.
     pub fn parse(bytes: &[u8]) -> Result<Self, FormatError> {
@@ -132,11 +140,41 @@ impl HeaderSegment {
                 false => CertificateKind::Unscheduled,
             },
         }));
+        self.remove_covered_certificates();
+        certificates.last().expect("checkpoints and the last verified header are certified").cursor.clone()
+    }
+
+    fn remove_covered_certificates(&mut self) {
         let is_scheduled = |stored: &StoredCertificate| stored.kind != CertificateKind::Unscheduled;
         let covered_height =
             self.certificates.iter().rfind(|stored| is_scheduled(stored)).map(|stored| stored.height);
         self.certificates.retain(|stored| is_scheduled(stored) || Some(stored.height) > covered_height);
-        certificates.last().expect("checkpoints and the last verified header are certified").cursor.clone()
+    }
+
+    /// Returns the new headers that make `prefix` equal to this segment, or `None` if no headers do.
+    pub(crate) fn get_suffix(&self, prefix: &Self) -> Option<SegmentSuffix> {
+        let suffix = SegmentSuffix {
+            header_count: self.header_count.checked_sub(prefix.header_count).filter(|&count| count > 0)?,
+            compact_headers: Bytes::copy_from_slice(
+                self.compact_headers.get(prefix.compact_headers.len()..)?,
+            ),
+            certificates: (self.certificates.iter())
+                .filter(|stored| stored.height >= prefix.get_heights().end)
+                .cloned()
+                .collect(),
+        };
+        let mut extended = prefix.clone();
+        extended.append_suffix(suffix.clone()).ok()?;
+        (extended == *self).then_some(suffix)
+    }
+
+    pub(crate) fn append_suffix(&mut self, suffix: SegmentSuffix) -> Result<(), FormatError> {
+        self.header_count =
+            self.header_count.checked_add(suffix.header_count).ok_or(FormatError::Malformed)?;
+        self.compact_headers = [&self.compact_headers[..], &suffix.compact_headers].concat().into();
+        self.certificates.extend(suffix.certificates);
+        self.remove_covered_certificates();
+        Ok(())
     }
 
     /// Keeps the unscheduled certificates that `declarations` has gained since they were stored.

@@ -5,7 +5,7 @@
 //! headers/epochs   frame log; key: page index; payload: 256 epoch summaries
 //! ```
 //!
-//! Crash behavior: the tip is replaced atomically, after the packs and pages that it counts are durable.
+//! Crash behavior: the record is replaced atomically, after the packs and pages that it counts are durable.
 //! Both files only save time: all but the open segment can be recomputed from the packs.
 
 use std::sync::Arc;

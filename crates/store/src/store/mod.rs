@@ -100,7 +100,7 @@ pub struct Store {
     startup_damage: Vec<Damage>,
     /// The result of the last check of the directory.
     directory_fault: Mutex<Option<StoreFault>>,
-    /// The durable headers that the open replayed because it could not use the tip file.
+    /// The durable headers that the open has replayed from the packs or from the frames of the tip.
     replayed_header_count: u64,
     /// The height and the error of the last [`sync_header`](Self::sync_header) that failed.
     failed_sync: Mutex<Option<(u64, String)>>,
@@ -215,7 +215,10 @@ impl Store {
             Some(header_count) => {
                 headers.read_packed_end_height()?.max(header_count).min(headers.get_next_height())
             }
-            None => 0,
+            // A read-only file system cannot confirm the frames of the tip.
+            None => superblock
+                .inspect(|superblock| superblock.durable_tip.map_or(0, |tip| tip.height + 1))
+                .min(headers.get_next_height()),
         };
         for damage in &startup_damage {
             tracing::warn!("{damage}");
@@ -420,10 +423,13 @@ impl Store {
 
 impl Drop for Store {
     fn drop(&mut self) {
-        if self.directory.is_writable()
-            && let Err(error) = self.sync()
-        {
-            tracing::warn!(%error, "cannot sync the store while closing it");
+        if !self.directory.is_writable() {
+            return;
+        }
+        match self.sync() {
+            // A failure leaves the durable frames.
+            Ok(()) => _ = self.headers.compact_tip(),
+            Err(error) => tracing::warn!(%error, "cannot sync the store while closing it"),
         }
     }
 }

@@ -1,10 +1,10 @@
 //! The header chain.
 
 use cistern_ledger::verify_batch;
-use cistern_store::{LostData, StoreError};
+use cistern_store::{LostData, Store, StoreError};
 
 use crate::chain::{Chain, build_parameters};
-use crate::memory_file_system::MemoryFileSystem;
+use crate::memory_file_system::{Faults, MemoryFileSystem};
 
 const PACK_NAME: &str = "headers/0000000000.pack";
 
@@ -169,4 +169,65 @@ fn proof_ends_at_the_checkpoint_if_the_certificate_of_the_former_tip_is_lost_mea
     });
     result.unwrap();
     assert_eq!(last_entry, Some((256, true)));
+}
+
+/// Returns a store whose tip has the heights below 10 in its record, and a frame for each further one below `end_height`.
+fn open_with_tip_frames(chain: &Chain, file_system: &MemoryFileSystem, end_height: u64) -> Store {
+    let store = chain.open_store(file_system);
+    for heights in std::iter::once(0..10).chain((10..end_height).map(|height| height..height + 1)) {
+        store.append_headers(&chain.verify_headers(heights)).and_then(|_| store.sync()).unwrap();
+    }
+    store
+}
+
+#[test]
+fn synced_header_is_appended_to_the_tip_and_survives_a_power_loss_at_any_write() {
+    let chain = Chain::with_handovers(60);
+    for write_count in 0..12 {
+        let file_system = MemoryFileSystem::default();
+        let store = open_with_tip_frames(&chain, &file_system, 20);
+        let inode = file_system.find_inode("headers/tip");
+        let failing_writes = file_system.get_write_count() + write_count..u64::MAX;
+        file_system.set_faults(Faults { failing_writes, ..Default::default() });
+        let synced_count = (20..60)
+            .find(|&height| {
+                store.append_headers(&chain.verify_headers(height..height + 1)).unwrap();
+                store.sync_header(height).is_err()
+            })
+            .unwrap();
+        assert_eq!((file_system.find_inode("headers/tip"), synced_count), (inode, 20 + write_count / 2));
+        for seed in 0..10 {
+            assert!(
+                chain.open_store(&file_system.copy_after_kill()).get_durable_header_count() >= synced_count
+            );
+            let store = chain.open_store(&file_system.copy_after_power_loss(0.5, seed));
+            assert!((synced_count..=synced_count + 1).contains(&store.get_durable_header_count()));
+            assert_eq!(list_certified_heights(&store), Vec::from_iter(0..store.get_next_height()));
+            assert_eq!(store.check_integrity().unwrap().damage, []);
+        }
+    }
+}
+
+#[test]
+fn damaged_frame_of_the_tip_is_reported_or_repaired_by_the_next_sync() {
+    let chain = Chain::new(21, 3);
+    let damage_frame = |file_system: &MemoryFileSystem| {
+        let certificate = &chain.records[15].certificate.as_ref().unwrap().0;
+        file_system.edit_file("headers/tip", |data| {
+            let offset = data.windows(certificate.len()).position(|window| window == certificate).unwrap();
+            data[offset] ^= 1;
+        })
+    };
+    for end_height in [20, 21] {
+        let file_system = MemoryFileSystem::default();
+        let store = open_with_tip_frames(&chain, &file_system, 20);
+        damage_frame(&file_system);
+        let restarted = chain.open_store(&file_system.copy_after_kill());
+        assert_eq!(restarted.find_fault().unwrap().unreadable_heights.start, 15);
+        store.append_headers(&chain.verify_headers(0..end_height)).and_then(|_| store.sync()).unwrap();
+        assert_eq!(
+            chain.open_store(&file_system.copy_after_power_loss(0.0, 0)).get_next_height(),
+            end_height
+        );
+    }
 }
