@@ -37,6 +37,7 @@
 //! | `clock` | Reads clocks |
 //! | `budget` | A shared bound on bytes |
 //! | `machine_memory` | The memory of the host |
+//! | `worker` | A task queue with threads |
 //! | `pipe` | The capacity of pipes |
 
 pub mod api;
@@ -72,6 +73,7 @@ mod signer;
 mod signing;
 mod stream_request;
 mod transport;
+mod worker;
 
 pub use cistern_protocol::DrainStatus;
 pub use config::{

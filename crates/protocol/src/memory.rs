@@ -23,6 +23,8 @@ const BASE_CONNECTION_COUNT: u64 = 576;
 const CONNECTION_BYTES: u64 = 12 << 10;
 /// The kernel's socket buffers get this much and a 32nd of the limit.
 const BASE_SOCKET_BYTES: u64 = 8 << 20;
+/// Receive buffers get no headroom from this much memory, in which a rebuild needs every byte.
+const MIN_HEADROOM_REMAINDER_BYTES: u64 = 128 << 20;
 /// Each slow peer holds one payload whatever the limit, so served and abandoned payloads get this much and a 64th.
 const BASE_SLOW_PEER_BYTES: u64 = 8 << 20;
 /// The whole bodies in memory at once: one arrives, one is processed, one is scrubbed and one is output.
@@ -71,6 +73,9 @@ pub struct SocketBufferLimits {
     pub idle_receive_bytes: u64,
     /// What all connections together get for responses, beyond the memory that their requests have reserved.
     pub spare_receive_bytes: u64,
+    /// What all connections together get so that transfers run at TCP's own pace: for the part of a buffer that the
+    /// kernel does not advertise, and for large segments.
+    pub headroom_bytes: u64,
     /// The sockets that wait to be accepted.
     pub backlog_count: u32,
     /// The kernel takes no more from the node while a socket has this much unsent. A payload thus counts as sent at
@@ -86,6 +91,7 @@ impl SocketBufferLimits {
         Self {
             idle_receive_bytes: (socket_bytes / 2 / connection_count).clamp(MIN_IDLE_RECEIVE_BYTES, 64 << 10),
             spare_receive_bytes: socket_bytes / 4,
+            headroom_bytes: 0,
             // A mass join waits there while handshakes are at their cap.
             backlog_count: (socket_bytes / MIN_IDLE_RECEIVE_BYTES).clamp(256, 4096) as u32,
             unsent_bytes: (socket_bytes / 256).clamp(16 << 10, 64 << 10) as u32,
@@ -127,7 +133,8 @@ impl MemoryBudget {
         // The kernel receives only what was requested, so its share shrinks with the decode budget.
         let socket_bytes = (BASE_SOCKET_BYTES + unit_bytes).min(remaining_bytes / 3);
         let connection_count = BASE_CONNECTION_COUNT + connection_bytes / CONNECTION_BYTES;
-        let rebuild_bytes = remaining_bytes - socket_bytes;
+        let headroom_bytes = remaining_bytes.saturating_sub(MIN_HEADROOM_REMAINDER_BYTES) / 24;
+        let rebuild_bytes = remaining_bytes - socket_bytes - headroom_bytes;
         let decode_bytes =
             rebuild_bytes - compute_graph_bytes(rebuild_bytes, connection_count, &genesis.coding);
         Self {
@@ -137,7 +144,10 @@ impl MemoryBudget {
                 requested_bytes: decode_bytes + read_bytes + body_bytes,
                 ..payload_limits
             },
-            buffer_limits: SocketBufferLimits::new(socket_bytes, connection_count),
+            buffer_limits: SocketBufferLimits {
+                headroom_bytes,
+                ..SocketBufferLimits::new(socket_bytes, connection_count)
+            },
             pool_bytes: decode_bytes + reserved_bytes + rounding_bytes + socket_bytes / 2,
             connection_count: connection_count as usize,
         }

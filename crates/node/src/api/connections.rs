@@ -140,7 +140,7 @@ pub(super) async fn serve_connections(
         .clamp(2, MAX_CONNECTION_COUNT as u64) as usize;
     let reader_slots = Arc::new(Semaphore::new(max_count - max_count.div_ceil(RESERVED_DIVISOR)));
     let upload_budget = UploadBudget::new(memory_limit_bytes, max_count);
-    prepare_buffer(&listener);
+    prepare_buffer(&listener, upload_budget.idle_bytes);
     let mut tasks = JoinSet::new();
     let mut connections: Vec<(Arc<Mutex<Activity>>, AbortHandle)> = Vec::new();
     loop {

@@ -20,7 +20,7 @@ pub(super) const RETENTION_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub(super) struct UploadBudget {
-    idle_bytes: u64,
+    pub(super) idle_bytes: u64,
     max_bytes: u64,
     charged_bytes: Arc<AtomicU64>,
     upload_count: Arc<AtomicU64>,

@@ -13,9 +13,9 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use super::context::{Context, HostError};
-use super::worker::Worker;
 use crate::archive::Archive;
 use crate::encoding::encode_bodies;
+use crate::worker::Worker;
 
 /// A waiting response would hold an upload slot and look like silence, so the client is told to ask again.
 const BUSY: Refusal = Refusal::Busy { retry_after_ms: 0 };

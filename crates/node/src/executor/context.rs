@@ -17,11 +17,11 @@ use super::pieces::PieceCache;
 use super::schedule::ScheduleState;
 use super::serve::CachedShardResponse;
 use super::staging::StagedHeaders;
-use super::worker::Worker;
 use super::{ExecutorOptions, Report};
 use crate::archive::ArchiveFault;
 use crate::directory::is_slice_id_assigned;
 use crate::encoding::read_layout;
+use crate::worker::Worker;
 
 pub(super) const ADDRESS_BOOK_BLOB: &str = "address-book";
 

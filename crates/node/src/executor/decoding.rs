@@ -20,8 +20,8 @@ use rustc_hash::FxHashMap;
 use super::context::{Context, HostError};
 use super::output::OutputPiece;
 use super::scratch::ScratchFile;
-use super::worker::Worker;
 use crate::encoding::compare_samples;
+use crate::worker::Worker;
 
 /// With two, a long `solve` does not stop every epoch. Four decode faster than one I/O thread receives.
 const WORKER_COUNT_LIMITS: (usize, usize) = (2, 4);

@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use super::context::{Context, HostError};
 use super::decoding::DecodedSymbols;
 use super::output::{OutputPiece, OutputRecord, ScanState, Sink, SinkError};
-use super::worker::{Worker, WorkerThreads};
 use crate::output_config::OutputError;
+use crate::worker::{Worker, WorkerThreads};
 
 /// Records are written once their bodies reach this size, which bounds the raw bodies held in memory.
 const BATCH_BYTES: u64 = 2 << 20;

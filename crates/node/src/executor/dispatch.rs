@@ -11,8 +11,8 @@ use super::context::{ADDRESS_BOOK_BLOB, Context, HostError};
 use super::decoding::{DecodedSymbols, DecoderTable, EpochDecoder};
 use super::delivery::BodySource;
 use super::reads::SymbolCache;
-use super::worker::Worker;
 use super::{Executor, pieces, serve, slices};
+use crate::worker::Worker;
 
 impl Executor {
     /// Queues `job`. Its outcome arrives as a [`Report`](super::Report).

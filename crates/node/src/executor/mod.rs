@@ -41,7 +41,6 @@ mod serve;
 mod slices;
 mod staging;
 mod submit;
-mod worker;
 
 use std::io::{Read, Seek};
 use std::path::PathBuf;
@@ -64,9 +63,9 @@ pub use self::output::{BlockReceiver, Sink, create_channel_sink, open_output};
 pub(crate) use self::proof::ProofPrefix;
 use self::reads::SymbolCache;
 pub use self::submit::SubmitError;
-use self::worker::{Worker, WorkerThreads};
 use crate::output_config::OutputError;
 use crate::stream_request::{BodyInfo, StreamError, StreamRequest};
+use crate::worker::{Worker, WorkerThreads};
 
 /// These workers mostly wait for the disk, so their number does not depend on the cores.
 const MAX_DISK_THREAD_COUNT: usize = 4;

@@ -27,8 +27,21 @@ const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 /// What a closing connection reads under a download limit. It covers the peer's close_notify.
 const MAX_LIMITED_DISCARD_BYTES: usize = 128;
 
+/// A turn that reads less does not pay for the handover to another thread.
+const MIN_BULK_BYTES: u64 = 64 << 10;
+
+/// What the protocol asks of a connection.
+pub(super) enum Call {
+    Send(Message),
+    /// With the largest payload.
+    ExpectResponse(RequestId, u64),
+    /// With the reserved bytes.
+    AddReservation(RequestId, u64),
+    Disconnect,
+}
+
 pub(super) struct Connection {
-    id: ConnectionId,
+    pub(super) id: ConnectionId,
     stream: Box<dyn ByteStream>,
     reader: Reader,
     receive_buffer: ReceiveBuffer,
@@ -72,6 +85,18 @@ impl Connection {
 
     pub(super) fn add_reservation(&mut self, id: RequestId, byte_count: u64) {
         self.receive_buffer.reservations.push((id, byte_count));
+    }
+
+    /// Returns whether the next turn probably reads a large payload from a plain socket.
+    pub(super) fn has_bulk_input(&self) -> bool {
+        let (decoder, context) = (&self.reader.decoder, &mut Context::from_waker(&self.waker));
+        decoder.count_outstanding_bytes().max(decoder.get_missing_payload_bytes() as u64) >= MIN_BULK_BYTES
+            && !self.reader.is_paused()
+            && get_socket(&*self.stream).is_some_and(|socket| socket.poll_read_ready(context).is_ready())
+    }
+
+    pub(super) fn schedule_turn(&self) {
+        self.waker.wake_by_ref();
     }
 
     pub(super) fn count_control_bytes(&self) -> u64 {

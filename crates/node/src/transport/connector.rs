@@ -8,6 +8,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use cistern_protocol::OpenMethod;
+use cistern_protocol::memory::SocketBufferLimits;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, timeout};
@@ -47,7 +48,7 @@ pub(super) struct Attempt {
 /// What each handshake task needs.
 struct Handshaker {
     tls: TlsEndpoint,
-    max_unsent_bytes: u32,
+    buffer_limits: SocketBufferLimits,
     hook: Option<Arc<dyn ConnectionHook>>,
     counters: Arc<TrafficCounters>,
 }
@@ -58,7 +59,7 @@ impl Handshaker {
         stream: TcpStream,
         remote: RemoteEndpoint,
     ) -> io::Result<(WrappedConnection, Session)> {
-        socket::configure_stream(&stream, self.max_unsent_bytes)?;
+        socket::configure_stream(&stream, self.buffer_limits.unsent_bytes)?;
         let mut wrapped = match &self.hook {
             Some(hook) => hook.wrap_connection(stream, remote)?,
             // The transport cannot resize the buffer of a socket that a hook has wrapped.
@@ -98,7 +99,7 @@ pub(super) struct Connector {
 
 impl Connector {
     pub(super) fn bind(config: &TransportConfig, counters: Arc<TrafficCounters>) -> io::Result<Self> {
-        let listener = socket::bind_listener(config.listen, config.buffer_limits.backlog_count)?;
+        let listener = socket::bind_listener(config.listen, &config.buffer_limits)?;
         let tls = TlsEndpoint::new(&config.secret_key).map_err(io::Error::other)?;
         Ok(Self {
             listen_address: listener.local_addr()?,
@@ -106,7 +107,7 @@ impl Connector {
             limits: config.socket_limits,
             handshaker: Arc::new(Handshaker {
                 tls,
-                max_unsent_bytes: config.buffer_limits.unsent_bytes,
+                buffer_limits: config.buffer_limits,
                 hook: config.connection_hook.clone(),
                 counters,
             }),
@@ -126,7 +127,7 @@ impl Connector {
     pub(super) fn dial(&mut self, address: SocketAddr, method: Option<OpenMethod>, connection_count: usize) {
         let has_free_socket = self.has_free_socket(connection_count);
         let (handshaker, listen_address) = (self.handshaker.clone(), self.listen_address);
-        let is_introduced = method.is_some();
+        let (is_introduced, buffer_limits) = (method.is_some(), handshaker.buffer_limits);
         let mut remote = RemoteEndpoint { address, is_outbound: true };
         let connect = async move {
             if !has_free_socket {
@@ -136,7 +137,7 @@ impl Connector {
             run_with_timeout(
                 "connect",
                 CONNECT_TIMEOUT,
-                socket::connect(address, listen_address, is_simultaneous),
+                socket::connect(address, listen_address, is_simultaneous, &buffer_limits),
             )
             .await
         };

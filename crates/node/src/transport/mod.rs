@@ -11,6 +11,7 @@ mod counters;
 mod descriptors;
 pub(crate) mod hooks;
 mod interceptor;
+mod io_threads;
 mod rate_limit;
 mod reader;
 mod ready_queue;
@@ -24,7 +25,7 @@ mod writer;
 use std::collections::BinaryHeap;
 use std::io;
 use std::net::SocketAddr;
-use std::num::NonZeroU64;
+use std::num::{NonZeroU64, NonZeroUsize};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
@@ -36,11 +37,12 @@ use memmap2::MmapMut;
 use rustc_hash::FxHashMap;
 use tokio::task::JoinSet;
 
-use self::connection::Connection;
+use self::connection::{Call, Connection};
 use self::connector::{Attempt, Connector};
 pub use self::counters::TrafficCounters;
 pub use self::descriptors::SocketLimits;
 use self::hooks::ConnectionHook;
+use self::io_threads::{FinishedTurn, IoThreads};
 use self::rate_limit::RateLimit;
 use self::ready_queue::ReadyQueue;
 use self::receive_buffer::ReceiveBudget;
@@ -55,6 +57,10 @@ const MAX_BATCH_EVENT_COUNT: usize = 256;
 
 /// What a turn counts toward `MAX_BATCH_BYTES` at least, so that a batch of empty turns ends too.
 const MIN_TURN_COST_BYTES: usize = 4 << 10;
+
+/// Below this download rate, the I/O thread is at most half busy, and a handover of turns would only cost CPU time.
+const MIN_SHARED_BYTES_PER_S: u64 = 500_000_000;
+const MAX_IO_THREAD_COUNT: usize = 4;
 
 /// The settings of a [`Transport`].
 #[derive(Clone)]
@@ -107,6 +113,19 @@ struct SharedIo {
     counters: Arc<TrafficCounters>,
 }
 
+impl SharedIo {
+    /// Has no rate limits.
+    fn new(receive_budget: ReceiveBudget, counters: Arc<TrafficCounters>) -> io::Result<Self> {
+        Ok(Self {
+            ciphertext: MmapMut::map_anon(writer::MAX_WRITE_BYTES)?,
+            upload_limit: RateLimit::new(None),
+            download_limit: RateLimit::new(None),
+            receive_budget,
+            counters,
+        })
+    }
+}
+
 /// A node's listener and connections. It needs a tokio runtime, and works only while it is polled.
 pub struct Transport {
     connector: Connector,
@@ -121,6 +140,7 @@ pub struct Transport {
     max_queued_control_bytes: u64,
     events: Vec<Event>,
     shared: SharedIo,
+    threads: IoThreads,
     pool: BufferPool,
     next_id: u64,
 }
@@ -139,15 +159,19 @@ impl Transport {
             max_queued_control_bytes: config.buffer_limits.queued_control_bytes,
             events: Vec::new(),
             shared: SharedIo {
-                ciphertext: MmapMut::map_anon(writer::MAX_WRITE_BYTES)?,
                 upload_limit: RateLimit::new(config.upload_limit),
                 download_limit: RateLimit::new(config.download_limit),
-                receive_budget: ReceiveBudget::new(config.buffer_limits),
-                counters,
+                ..SharedIo::new(ReceiveBudget::new(config.buffer_limits), counters)?
             },
+            threads: IoThreads::new(count_io_threads(), MIN_SHARED_BYTES_PER_S),
             pool,
             next_id: 0,
         })
+    }
+
+    /// Replaces the threads that receive from a download rate of `min_bytes_per_s` on. Call it before any connection.
+    pub fn set_io_threads(&mut self, thread_count: usize, min_bytes_per_s: u64) {
+        self.threads = IoThreads::new(thread_count, min_bytes_per_s);
     }
 
     /// Returns the listen address with the actual port.
@@ -163,9 +187,7 @@ impl Transport {
     /// Lets the receive buffer hold `byte_count` of the response to a request that was just sent, since the caller has
     /// reserved that much memory for it.
     pub fn add_reservation(&mut self, id: ConnectionId, request_id: RequestId, byte_count: u64) {
-        if let Some(connection) = self.connections.get_mut(&id) {
-            connection.add_reservation(request_id, byte_count);
-        }
+        self.apply_call(id, Call::AddReservation(request_id, byte_count));
     }
 
     /// Connects to `address`. [`Event::Connected`] or [`Event::DialFailed`] follows.
@@ -180,15 +202,7 @@ impl Transport {
 
     /// Queues `message`, unless the connection has ended. [`Event::DataSent`] follows for data.
     pub fn send_message(&mut self, id: ConnectionId, message: Message) {
-        let Some(connection) = self.connections.get_mut(&id) else { return };
-        let previous_bytes = connection.count_control_bytes();
-        match connection.queue_message(message) {
-            Ok(()) => {
-                self.queued_control_bytes += connection.count_control_bytes() - previous_bytes;
-                self.unflushed.push(id);
-            }
-            Err(error) => self.abort_connection(id, &error),
-        }
+        self.apply_call(id, Call::Send(message));
     }
 
     /// Sends `request`, and accepts one response with a payload of at most `max_payload_bytes`.
@@ -199,20 +213,13 @@ impl Transport {
         request: Request,
         max_payload_bytes: u64,
     ) {
-        if let Some(connection) = self.connections.get_mut(&id) {
-            connection.expect_response(request_id, max_payload_bytes);
-            self.send_message(id, Message::Control(Control::Request { id: request_id, request }));
-        }
+        self.apply_call(id, Call::ExpectResponse(request_id, max_payload_bytes));
+        self.send_message(id, Message::Control(Control::Request { id: request_id, request }));
     }
 
-    /// Sends the queued control messages and closes. [`Event::Disconnected`] follows at once.
+    /// Sends the queued control messages and closes. [`Event::Disconnected`] is its next event.
     pub fn disconnect(&mut self, id: ConnectionId) {
-        let Some(connection) = self.connections.remove(&id) else { return };
-        self.events.push(Event::Disconnected(id));
-        match connection.close(&mut self.shared) {
-            Ok(linger) => _ = self.closing.spawn(linger),
-            Err(error) => tracing::debug!(connection = id.0, "cannot close cleanly: {error}"),
-        }
+        self.apply_call(id, Call::Disconnect);
     }
 
     /// Does one batch of I/O and returns its events.
@@ -220,9 +227,13 @@ impl Transport {
     /// The batch is empty if bytes moved but completed nothing. The caller should yield to the runtime often,
     /// since that is when the runtime learns which sockets are ready.
     pub fn poll_events(&mut self, context: &mut Context<'_>) -> Poll<Vec<Event>> {
+        self.finish_turns(context);
         self.flush_queues();
         self.limit_control_queues();
+        self.threads.measure_rate(&self.shared.counters);
         self.run_turns();
+        // This also registers the task for the turns that have just been lent.
+        self.finish_turns(context);
         self.shared.download_limit.wake_waiters(context);
         while let Poll::Ready(Some(_)) = self.closing.poll_join_next(context) {}
         while let Poll::Ready(attempt) = self.connector.poll_attempt(context, self.get_socket_count()) {
@@ -238,10 +249,58 @@ impl Transport {
     pub async fn shutdown(mut self) {
         self.connector.abort_attempts().await;
         self.closing.shutdown().await;
+        self.threads.close_connections().await;
     }
 
     fn get_socket_count(&self) -> usize {
-        self.connections.len() + self.closing.len()
+        self.connections.len() + self.closing.len() + self.threads.get_lent_count()
+    }
+
+    fn apply_call(&mut self, id: ConnectionId, call: Call) {
+        let Some(connection) = self.connections.get_mut(&id) else {
+            return self.threads.defer_call(id, call);
+        };
+        match call {
+            Call::ExpectResponse(request_id, byte_count) => {
+                connection.expect_response(request_id, byte_count)
+            }
+            Call::AddReservation(request_id, byte_count) => {
+                connection.add_reservation(request_id, byte_count)
+            }
+            Call::Send(message) => {
+                let previous_bytes = connection.count_control_bytes();
+                if let Err(error) = connection.queue_message(message) {
+                    return self.abort_connection(id, &error);
+                }
+                self.queued_control_bytes += connection.count_control_bytes() - previous_bytes;
+                self.unflushed.push(id);
+            }
+            Call::Disconnect => {
+                self.events.push(Event::Disconnected(id));
+                match self.connections.remove(&id).expect("it was found above").close(&mut self.shared) {
+                    Ok(linger) => _ = self.closing.spawn(linger),
+                    Err(error) => tracing::debug!(connection = id.0, "cannot close cleanly: {error}"),
+                }
+            }
+        }
+    }
+
+    /// Takes back the connections whose turns on other threads have ended.
+    fn finish_turns(&mut self, context: &mut Context<'_>) {
+        while let Some((FinishedTurn { connection, events, result }, calls)) = self.threads.poll_turn(context)
+        {
+            let id = connection.id;
+            if !calls.iter().any(|call| matches!(call, Call::Disconnect)) {
+                self.events.extend(events);
+            }
+            // A wake-up during the turn has found no connection.
+            connection.schedule_turn();
+            self.connections.insert(id, connection);
+            if let Err(error) = result {
+                self.abort_connection(id, &error);
+            }
+            calls.into_iter().for_each(|call| self.apply_call(id, call));
+        }
     }
 
     fn flush_queues(&mut self) {
@@ -276,8 +335,17 @@ impl Transport {
 
     fn run_turns(&mut self) {
         let (mut batch_bytes, mut allocated_bytes) = (0, 0);
+        // The connections of a rate limit take turns in order.
+        let may_lend = self.shared.upload_limit.is_unlimited() && self.shared.download_limit.is_unlimited();
         while let Some(id) = self.ready.pop() {
             let Some(connection) = self.connections.get_mut(&id) else { continue };
+            if may_lend && self.threads.has_capacity() && connection.has_bulk_input() {
+                let connection = self.connections.remove(&id).expect("it was found above");
+                if let Err(error) = self.threads.lend_connection(connection, &self.shared) {
+                    self.abort_connection(id, &error.into());
+                }
+                continue;
+            }
             let first_event_index = self.events.len();
             match connection.run_turn(&mut self.shared, &mut self.events) {
                 Ok(byte_count) => batch_bytes += byte_count.max(MIN_TURN_COST_BYTES),
@@ -331,4 +399,10 @@ impl Transport {
         self.connections.remove(&id);
         self.events.push(Event::Disconnected(id));
     }
+}
+
+/// Two cores are left to the I/O thread and the output, and half of the others to the decoders.
+fn count_io_threads() -> usize {
+    let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    (core_count.saturating_sub(2) / 2).min(MAX_IO_THREAD_COUNT)
 }

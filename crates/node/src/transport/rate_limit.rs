@@ -39,6 +39,10 @@ impl RateLimit {
         Self { bytes_per_s, paid_at: None, waiters: Vec::new(), debt_pause: Pause::default() }
     }
 
+    pub(super) fn is_unlimited(&self) -> bool {
+        self.bytes_per_s.is_none()
+    }
+
     /// Charges `byte_count` in advance, and returns the bytes that may be read: 0 in debt, and any number without a limit.
     pub(super) fn reserve_bytes(&mut self, byte_count: usize) -> u64 {
         if self.bytes_per_s.is_none() {
@@ -106,6 +110,11 @@ impl Pause {
         if self.0.as_ref().is_none_or(|timer| timer.deadline() < end) {
             self.0 = Some(Box::pin(sleep_until(end)));
         }
+    }
+
+    /// An interval ends only when it is polled.
+    pub(super) fn has_ended(&self) -> bool {
+        self.0.is_none()
     }
 
     pub(super) fn poll_end(&mut self, context: &mut Context<'_>) -> Poll<()> {

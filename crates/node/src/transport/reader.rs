@@ -13,7 +13,7 @@ use tokio::net::TcpStream;
 
 use super::hooks::ByteStream;
 use super::rate_limit::{Pause, RateLimit};
-use super::record::{MAX_RECORD_BYTES, Record, RecordKey};
+use super::record::{MAX_RECORD_BYTES, Record, RecordKey, get_record_bytes};
 use super::wake_threshold::WakeThreshold;
 use super::writer::MAX_PART_BYTES;
 use super::{ConnectionError, SharedIo};
@@ -53,6 +53,10 @@ impl Reader {
         }
     }
 
+    pub(super) fn is_paused(&self) -> bool {
+        !self.pause.has_ended()
+    }
+
     /// Reads once, passes on each message that this completes, and returns the size of the read.
     pub(super) fn poll_read(
         &mut self,
@@ -68,7 +72,9 @@ impl Reader {
         let mut read_buffer = ReadBuf::new(&mut free[..max_read_bytes]);
         if Pin::new(&mut *stream).poll_read(context, &mut read_buffer)?.is_pending() {
             if let Some(socket) = get_socket(stream) {
-                self.wake_threshold.check_expiry(context, socket)?;
+                let record_bytes = self.partial_record.first_chunk().map_or(0, get_record_bytes);
+                let min_bytes = record_bytes.saturating_sub(self.partial_record.len());
+                self.wake_threshold.check_expiry(context, socket, min_bytes)?;
             }
             return Poll::Pending;
         }

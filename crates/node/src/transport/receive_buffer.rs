@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use cistern_protocol::RequestId;
-use cistern_protocol::memory::{MIN_IDLE_RECEIVE_BYTES, SocketBufferLimits};
+use cistern_protocol::memory::SocketBufferLimits;
 use cistern_protocol::wire::{FrameDecoder, MAX_CONTROL_BYTES};
 use rustix::io::ioctl_fionread;
 use socket2::SockRef;
@@ -25,21 +25,42 @@ const MAX_UNRESERVED_BYTES: u64 = 128 << 10;
 const OVERHEAD_DIVISOR: u64 = 8;
 /// The flag of `SO_BUF_LOCK` in `linux/socket.h`.
 const SOCK_RCVBUF_LOCK: u64 = 2;
-/// A sender waits for its probe timer if the window is smaller than a segment, which has 64 KiB on loopback.
-const MAX_SEGMENT_BYTES: u32 = MIN_IDLE_RECEIVE_BYTES as u32 / 4;
+/// A sender waits for its probe timer if the window is smaller than a segment, so a buffer holds this many.
+const MIN_SEGMENT_COUNT: u64 = 4;
+/// The largest value of `TCP_MAXSEG`.
+const MAX_SEGMENT_BYTES: u64 = 32_767;
+/// Half of the headroom keeps this many connections ready for large segments, as many as a rebuild uses.
+const TRANSFER_CONNECTION_COUNT: u64 = 256;
+
+/// Returns the buffer that a connection keeps after a transfer. Until then, a sender sees only small windows, and
+/// so uses small segments.
+pub(super) fn get_retained_bytes(limits: &SocketBufferLimits) -> u64 {
+    limits.idle_receive_bytes + limits.headroom_bytes / 2 / TRANSFER_CONNECTION_COUNT
+}
 
 /// What all sockets of a transport have beyond their idle buffers and their reserved responses.
+#[derive(Clone)]
 pub(super) struct ReceiveBudget {
     limits: SocketBufferLimits,
     /// For responses that may exceed their reservation. It is at most `limits.spare_receive_bytes`.
     spare_bytes: Arc<AtomicU64>,
     /// The unread bytes that no longer fit in buffers that have shrunk. It has the same limit.
     excess_bytes: Arc<AtomicU64>,
+    /// For the part of a buffer that the kernel does not advertise. It is at most half of `limits.headroom_bytes`.
+    window_bytes: Arc<AtomicU64>,
+    /// What connections keep after a transfer. It has the other half.
+    retained_bytes: Arc<AtomicU64>,
 }
 
 impl ReceiveBudget {
     pub(super) fn new(limits: SocketBufferLimits) -> Self {
-        Self { limits, spare_bytes: Arc::default(), excess_bytes: Arc::default() }
+        Self {
+            limits,
+            spare_bytes: Arc::default(),
+            excess_bytes: Arc::default(),
+            window_bytes: Arc::default(),
+            retained_bytes: Arc::default(),
+        }
     }
 
     pub(super) fn create_buffer(&self) -> ReceiveBuffer {
@@ -49,6 +70,8 @@ impl ReceiveBudget {
             expects_records: false,
             spare: Charge::new(&self.spare_bytes),
             excess: Charge::new(&self.excess_bytes),
+            window: Charge::new(&self.window_bytes),
+            retained: Charge::new(&self.retained_bytes),
         }
     }
 }
@@ -95,6 +118,8 @@ pub(super) struct ReceiveBuffer {
     pub(super) expects_records: bool,
     spare: Charge,
     excess: Charge,
+    window: Charge,
+    retained: Charge,
 }
 
 impl ReceiveBuffer {
@@ -106,7 +131,8 @@ impl ReceiveBuffer {
         budget: &ReceiveBudget,
         decoder: &FrameDecoder,
     ) -> Result<(), ConnectionError> {
-        let SocketBufferLimits { idle_receive_bytes, spare_receive_bytes, .. } = budget.limits;
+        let SocketBufferLimits { idle_receive_bytes, spare_receive_bytes, headroom_bytes, .. } =
+            budget.limits;
         let progress = decoder.get_progress();
         self.reservations
             .retain(|&(id, _)| decoder.is_outstanding(id) || progress.is_some_and(|started| started.0 == id));
@@ -119,7 +145,15 @@ impl ReceiveBuffer {
         let unreserved_bytes = expected_bytes.min(MAX_GRANTED_BYTES).saturating_sub(reserved_bytes);
         let granted_bytes = (reserved_bytes + self.spare.set_bytes(unreserved_bytes, spare_receive_bytes))
             .min(MAX_GRANTED_BYTES);
-        let size_bytes = idle_receive_bytes + granted_bytes + granted_bytes / OVERHEAD_DIVISOR;
+        if granted_bytes > 0 {
+            self.retained
+                .set_bytes(get_retained_bytes(&budget.limits) - idle_receive_bytes, headroom_bytes / 2);
+        }
+        // Linux advertises half of a buffer before version 6.6, and later a share that depends on the network card.
+        let size_bytes = idle_receive_bytes
+            + self.retained.byte_count
+            + (granted_bytes + granted_bytes / OVERHEAD_DIVISOR)
+            + self.window.set_bytes(granted_bytes, headroom_bytes / 2);
         let previous_bytes = std::mem::replace(&mut self.size_bytes, size_bytes);
         if size_bytes != previous_bytes {
             apply_buffer_size(&socket, size_bytes);
@@ -134,13 +168,15 @@ impl ReceiveBuffer {
     }
 }
 
-/// Gives a listener, or a socket before `connect`, a small buffer.
+/// Gives a listener, or a socket before `connect`, a small buffer, and segments that suit one of `idle_bytes`.
 ///
 /// The size must not be locked during TCP's handshake, which would choose a window scale that no larger buffer can use.
 /// An old kernel cannot unlock it, so the first call fails there, and the socket keeps the default size.
-pub(crate) fn prepare_buffer(socket: impl AsFd) {
+pub(crate) fn prepare_buffer(socket: impl AsFd, idle_bytes: u64) {
     let unlock_size = || set_integer_option(&socket, libc::SOL_SOCKET, libc::SO_BUF_LOCK, 0);
-    log_failure(SockRef::from(&socket).set_tcp_mss(MAX_SEGMENT_BYTES));
+    log_failure(
+        SockRef::from(&socket).set_tcp_mss((idle_bytes / MIN_SEGMENT_COUNT).min(MAX_SEGMENT_BYTES) as u32),
+    );
     log_failure(
         unlock_size()
             .and_then(|()| set_buffer_size(&socket, HANDSHAKE_BUFFER_BYTES))
@@ -202,6 +238,7 @@ mod tests {
     use std::time::Duration;
 
     use cistern_code::BufferPool;
+    use cistern_protocol::memory::MIN_IDLE_RECEIVE_BYTES;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::TcpStream;
     use tokio::time::timeout;
@@ -217,7 +254,7 @@ mod tests {
 
     /// Returns the node's socket and the peer's.
     async fn connect_sockets() -> (TcpStream, TcpStream) {
-        let listener = bind_listener(([127, 0, 0, 1], 0).into(), 8).unwrap();
+        let listener = bind_listener(([127, 0, 0, 1], 0).into(), &SocketBufferLimits::new(0, 1)).unwrap();
         let peer = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         (listener.accept().await.unwrap().0, peer)
     }
@@ -249,6 +286,23 @@ mod tests {
         drop(first);
         assert_eq!(resize(&mut second, &decoder), 90 << 10);
         assert_eq!(resize(&mut second, &create_decoder(None)), 0);
+    }
+
+    #[tokio::test]
+    async fn headroom_doubles_a_grant_within_its_limit_and_a_part_outlasts_the_transfer() {
+        let limits = SocketBufferLimits { headroom_bytes: 1 << 20, ..SocketBufferLimits::new(0, 1) };
+        let (budget, (socket, _peer)) = (ReceiveBudget::new(limits), connect_sockets().await);
+        let resize = |buffer: &mut ReceiveBuffer, byte_count: Option<u64>| {
+            buffer.reservations = Vec::from_iter(byte_count.map(|byte_count| (RequestId(1), byte_count)));
+            buffer.resize_buffer(&socket, &budget, &create_decoder(byte_count)).unwrap();
+            (get_buffer_size(&socket) - IDLE_BYTES) >> 10
+        };
+        let [mut first, mut second] = [(); 2].map(|()| budget.create_buffer());
+        assert_eq!(resize(&mut first, None), 0);
+        assert_eq!(resize(&mut first, Some(320 << 10)), 2 + 360 + 320);
+        assert_eq!(resize(&mut second, Some(320 << 10)), 2 + 360 + 192);
+        assert_eq!(resize(&mut first, None), 2);
+        assert_eq!(resize(&mut second, Some(320 << 10)), 2 + 360 + 320);
     }
 
     #[tokio::test]

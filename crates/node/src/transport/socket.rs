@@ -5,25 +5,26 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
+use cistern_protocol::memory::SocketBufferLimits;
 use libc::c_int;
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-use super::receive_buffer::prepare_buffer;
+use super::receive_buffer::{get_retained_bytes, prepare_buffer};
 
 /// The kernel ends a connection whose peer acknowledges or accepts nothing for this long.
 const SEND_STALL_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Listens on `address`. An unspecified IPv6 address also accepts IPv4.
-pub(super) fn bind_listener(address: SocketAddr, backlog_count: u32) -> io::Result<TcpListener> {
-    let socket = create_socket(address)?;
+pub(super) fn bind_listener(address: SocketAddr, limits: &SocketBufferLimits) -> io::Result<TcpListener> {
+    let socket = create_socket(address, limits)?;
     // A restarted node must not wait for its old connections to leave TIME_WAIT.
     socket.set_reuseaddr(true)?;
     if address.is_ipv6() {
         SockRef::from(&socket).set_only_v6(false)?;
     }
     socket.bind(address)?;
-    let listener = socket.listen(backlog_count)?;
+    let listener = socket.listen(limits.backlog_count)?;
     // A simultaneous open shares the port. The option is set after `bind`, so a second node on the port still fails.
     SockRef::from(&listener).set_reuse_port(true)?;
     Ok(listener)
@@ -35,8 +36,9 @@ pub(super) async fn connect(
     address: SocketAddr,
     listen_address: SocketAddr,
     is_simultaneous: bool,
+    limits: &SocketBufferLimits,
 ) -> io::Result<TcpStream> {
-    let socket = create_socket(address)?;
+    let socket = create_socket(address, limits)?;
     let source_ip =
         Some(listen_address.ip()).filter(|ip| !ip.is_unspecified() && ip.is_ipv4() == address.is_ipv4());
     if is_simultaneous {
@@ -81,9 +83,9 @@ pub(super) fn configure_stream(stream: &TcpStream, max_unsent_bytes: u32) -> io:
     socket.set_tcp_user_timeout(Some(SEND_STALL_TIMEOUT))
 }
 
-fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+fn create_socket(address: SocketAddr, limits: &SocketBufferLimits) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    prepare_buffer(&socket);
+    prepare_buffer(&socket, get_retained_bytes(limits));
     Ok(socket)
 }
 
@@ -93,13 +95,14 @@ mod tests {
 
     #[tokio::test]
     async fn listening_port_is_shared_with_a_simultaneous_open_but_not_with_a_second_listener() {
-        let [local, remote] = [(); 2].map(|()| bind_listener(([127, 0, 0, 2], 0).into(), 8).unwrap());
+        let limits = &SocketBufferLimits::new(0, 1);
+        let [local, remote] = [(); 2].map(|()| bind_listener(([127, 0, 0, 2], 0).into(), limits).unwrap());
         let listen_address = local.local_addr().unwrap();
-        let _stream = connect(remote.local_addr().unwrap(), listen_address, true).await.unwrap();
+        let _stream = connect(remote.local_addr().unwrap(), listen_address, true, limits).await.unwrap();
         assert_eq!(remote.accept().await.unwrap().1, listen_address);
-        assert_eq!(bind_listener(listen_address, 8).unwrap_err().kind(), io::ErrorKind::AddrInUse);
+        assert_eq!(bind_listener(listen_address, limits).unwrap_err().kind(), io::ErrorKind::AddrInUse);
         drop(local);
-        bind_listener(listen_address, 8).unwrap();
+        bind_listener(listen_address, limits).unwrap();
     }
 
     #[test]

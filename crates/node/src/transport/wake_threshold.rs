@@ -9,12 +9,13 @@ use std::sync::OnceLock;
 use std::task::Context;
 use std::time::Duration;
 
+use rustix::io::ioctl_fionread;
 use tokio::time::Instant;
 
 use super::rate_limit::Pause;
 use super::socket::set_integer_option;
 
-/// The longest that received bytes wait unread. It bounds the delay of progress reports, and of control
+/// The longest that a received TLS record waits unread. It bounds the delay of progress reports, and of control
 /// frames that pass between the parts of a payload.
 const MAX_WAKE_DELAY: Duration = Duration::from_millis(50);
 
@@ -47,9 +48,23 @@ impl WakeThreshold {
         Ok(())
     }
 
-    /// Lowers the threshold if it has expired, which makes the kernel report the bytes that it holds.
-    pub(super) fn check_expiry(&mut self, context: &mut Context<'_>, socket: impl AsFd) -> io::Result<()> {
-        if self.expiry.poll_end(context).is_ready() { self.defer_wake(socket, 0) } else { Ok(()) }
+    /// Lowers the threshold if it has expired, which makes the kernel report the bytes that it holds. Fewer than
+    /// `min_bytes` complete no TLS record, so they wait for the next expiry.
+    pub(super) fn check_expiry(
+        &mut self,
+        context: &mut Context<'_>,
+        socket: impl AsFd,
+        min_bytes: usize,
+    ) -> io::Result<()> {
+        while self.expiry.poll_end(context).is_ready() {
+            if self.threshold_bytes == MIN_THRESHOLD_BYTES
+                || ioctl_fionread(&socket)? >= min_bytes.max(1) as u64
+            {
+                return self.defer_wake(socket, 0);
+            }
+            self.expiry.extend_until(compute_next_expiry(Instant::now()));
+        }
+        Ok(())
     }
 }
 

@@ -235,3 +235,42 @@ async fn batch_ends_with_the_start_of_a_large_payload() {
         started_count += batch_count as u64;
     }
 }
+
+#[tokio::test]
+async fn io_threads_keep_the_order_of_messages_and_of_a_disconnection() {
+    let (mut client, mut server) = (Endpoint::bind(&create_config(1)), Endpoint::bind(&create_config(2)));
+    client.transport.set_io_threads(2, 0);
+    client.transport.dial(server.get_address());
+    tokio::join!(client.receive_event(), server.receive_event());
+    let get_size = |id: u64| 100_000 + 37_000 * id as usize;
+    let serve_requests = async {
+        loop {
+            match server.receive_event().await {
+                Event::Received { message: Message::Control(Control::Request { id, .. }), .. } => {
+                    server.transport.send_message(CONNECTION, create_data(id.0, get_size(id.0)))
+                }
+                Event::Disconnected(_) => break,
+                _ => {}
+            }
+        }
+    };
+    // Most requests and the disconnection find the connection lent.
+    let fetch_payloads = async {
+        for id in 0..40 {
+            client.transport.send_request(CONNECTION, RequestId(id), REQUEST, get_size(id) as u64);
+            if let Some(id) = id.checked_sub(3) {
+                assert_data(&client.receive_message().await, id, get_size(id));
+            }
+        }
+        client.events.clear();
+        client.transport.disconnect(CONNECTION);
+        while client.events.is_empty() {
+            client.run_batch().await;
+        }
+        assert!(matches!(client.events.make_contiguous(), [Event::Disconnected(_)]), "{:?}", client.events);
+    };
+    tokio::join!(serve_requests, fetch_payloads);
+    let tasks = std::fs::read_dir("/proc/self/task").unwrap();
+    let mut names = tasks.filter_map(|task| std::fs::read_to_string(task.ok()?.path().join("comm")).ok());
+    assert!(names.any(|name| name == "receive\n"));
+}

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::OutputFault;
 use super::certificates::ScheduleHash;
 use crate::executor::context::Context;
-use crate::executor::worker::Worker;
+use crate::worker::Worker;
 
 /// The checkpoints of the last output files, newest first.
 const CHECKPOINT_BLOB: &str = "verified-output";

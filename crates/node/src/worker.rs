@@ -12,7 +12,7 @@ type Task = Box<dyn FnOnce() + Send>;
 /// Runs tasks on up to `max_thread_count` threads. With one thread, tasks run in the order of their arrival.
 ///
 /// An idle thread parks without spinning, and a busy one is not signalled: it takes the next task itself.
-pub(super) struct Worker {
+pub(crate) struct Worker {
     thread_name: &'static str,
     max_thread_count: usize,
     queue: Arc<Queue>,
@@ -32,12 +32,12 @@ struct QueueState {
 }
 
 impl Worker {
-    pub(super) fn new(thread_name: &'static str, max_thread_count: usize) -> Self {
+    pub(crate) fn new(thread_name: &'static str, max_thread_count: usize) -> Self {
         Self { thread_name, max_thread_count, queue: Arc::default() }
     }
 
     /// Queues `task`, or drops it if the worker is closed. Fails only if no thread exists and none can start.
-    pub(super) fn push_task(&self, task: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    pub(crate) fn push_task(&self, task: impl FnOnce() + Send + 'static) -> io::Result<()> {
         let mut state = self.queue.state.lock();
         if state.is_closed {
             return Ok(());
@@ -56,26 +56,26 @@ impl Worker {
     }
 
     /// Refuses new tasks and waits for the queued ones.
-    pub(super) fn join(&self) {
+    pub(crate) fn join(&self) {
         self.get_threads().join();
     }
 
-    pub(super) fn get_threads(&self) -> WorkerThreads {
+    pub(crate) fn get_threads(&self) -> WorkerThreads {
         WorkerThreads(Arc::clone(&self.queue))
     }
 }
 
 /// The threads of a [`Worker`], which may outlive it.
-pub(super) struct WorkerThreads(Arc<Queue>);
+pub(crate) struct WorkerThreads(Arc<Queue>);
 
 impl WorkerThreads {
-    pub(super) fn is_finished(&self) -> bool {
+    pub(crate) fn is_finished(&self) -> bool {
         let state = self.0.state.lock();
         state.is_closed && state.threads.iter().all(JoinHandle::is_finished)
     }
 
     /// Refuses new tasks and waits for the queued ones.
-    pub(super) fn join(&self) {
+    pub(crate) fn join(&self) {
         self.0.close();
         let threads = std::mem::take(&mut self.0.state.lock().threads);
         for thread in threads {
