@@ -8,8 +8,9 @@ To create an input whose bodies have 225 KB on average:
     cargo run --release -p cistern-ledger --example generate_chain -- --ledger reference --certify-all \\
         --max-block-bytes 450000 --block-count 14000 --genesis genesis.toml --output chain.blocks
 
-The cases are `import` and `node`. The second submits the stream to a new node, rebuilds it into a file from that
-node's raw blocks, and verifies that node's directory. It needs disk space for three copies of the stream.
+The cases are `import` and `node`. The second submits the stream to a new node, reads it back, rebuilds it into a pipe
+and a file from that node's raw blocks, and verifies that node's directory. `local -` writes its stored blocks to a
+pipe. It needs `curl`, and disk space for four copies of the stream.
 """
 
 import http.client
@@ -67,6 +68,13 @@ class Benchmark:
         if result.returncode != 0:
             sys.exit(result.stderr)
 
+    def read_output(self, *arguments: str) -> None:
+        command = self.build_command("rebuild", *arguments, "-")
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as rebuild:
+            subprocess.run(["cat"], stdin=rebuild.stdout, stdout=subprocess.DEVNULL, check=True)
+        if rebuild.returncode != 0:
+            sys.exit(f"rebuild exited with {rebuild.returncode}")
+
     def measure_import(self) -> None:
         with self.measure_time("import FILE"):
             self.run_command("import", "file", self.stream_path)
@@ -83,10 +91,15 @@ class Benchmark:
                 peer_address, api_address = next(filter(None, matches)).groups()
                 with self.measure_time("POST"):
                     self.submit_blocks(api_address)
-                with self.measure_time("rebuild"):
-                    last_height = str(self.block_count - 1)
-                    arguments = ["--peer", peer_address, "--output", output_path, "--until-height", last_height]
-                    self.run_command("rebuild", "rebuild", *arguments)
+                with self.measure_time("GET"):
+                    subprocess.run(["curl", "-sfo", os.devnull, f"http://{api_address}/v1/blocks?from=0"], check=True)
+                arguments = ["--peer", peer_address, "--until-height", str(self.block_count - 1), "--output"]
+                with self.measure_time("rebuild -"):
+                    self.read_output("pipe", *arguments)
+                with self.measure_time("local -"):
+                    self.read_output("pipe", *arguments)
+                with self.measure_time("rebuild FILE"):
+                    self.run_command("rebuild", "file", *arguments, output_path)
             finally:
                 node.terminate()
         with self.measure_time("verify"):
