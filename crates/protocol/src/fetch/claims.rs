@@ -39,6 +39,14 @@ impl PollSchedule {
 }
 
 impl Requests {
+    /// Polls the consumers whose choices a tick's new estimates can change. The others wait for a review.
+    pub(crate) fn schedule_active_polls(&mut self) {
+        let requesters = self.pending.values().map(|pending| pending.requester);
+        requesters
+            .chain([Requester::Bodies, Requester::Reads])
+            .for_each(|requester| self.polls.schedule_poll(requester));
+    }
+
     /// The requests of `requester` that are still expected to succeed, and its responses that are being verified.
     pub(crate) fn iter_claims(&self, requester: Requester) -> impl Iterator<Item = &PendingRequest> {
         self.iter_source_claims(requester, ConnectionId(0)..=ConnectionId(u64::MAX))

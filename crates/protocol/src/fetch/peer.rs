@@ -401,6 +401,10 @@ impl Peers {
         }
     }
 
+    pub(crate) fn get_count(&self) -> usize {
+        self.connected.len()
+    }
+
     pub(crate) fn get(&self, connection: ConnectionId) -> Option<&Peer> {
         self.connected.get(&connection)
     }

@@ -61,6 +61,8 @@ pub(crate) struct Requests {
     /// The time for which the local link delayed a response at the last check.
     queueing_s: f64,
     next_probe_at: Duration,
+    /// When `pending` was last empty.
+    busy_since: Duration,
     next_id: u64,
     droplet_bytes: u64,
     /// The longest latency at which a request counts in full.
@@ -77,7 +79,8 @@ impl Requests {
     pub(crate) fn new(now: Duration, droplet_bytes: u64, limits: PayloadLimits) -> Self {
         Self {
             window: LinkWindow::new(now, droplet_bytes, limits.download_bytes_per_s),
-            link_state: LinkState::new(now),
+            link_state: LinkState::default(),
+            busy_since: now,
             droplet_bytes,
             max_counted_s: f64::INFINITY,
             pending: BTreeMap::new(),
@@ -97,6 +100,11 @@ impl Requests {
 
     pub(crate) fn is_empty(&self) -> bool {
         self.pending.is_empty()
+    }
+
+    /// Since when requests have been pending without interruption.
+    pub(crate) fn get_busy_since(&self) -> Option<Duration> {
+        (!self.is_empty()).then_some(self.busy_since)
     }
 
     pub(crate) fn get(&self, id: RequestId) -> Option<&PendingRequest> {
@@ -165,6 +173,9 @@ impl Requests {
         let id = RequestId::new(self.next_id, priority == Priority::Background);
         let now_s = now.as_secs_f64();
         self.next_id += 1;
+        if self.is_empty() {
+            self.busy_since = now;
+        }
         let peer = peers.get_mut(connection).expect("requests go to connected peers");
         if peer.outstanding_count == 0 {
             peer.service_start_s = now_s + peer.speed.round_trip_s;
@@ -448,7 +459,12 @@ impl Requests {
         // The cap leaves too few requests to show a congestion, so it continues an earlier one.
         let is_congested = self.are_most_groups_slow(now_s, peers)
             || self.link_state.is_congested(now) && self.window.is_rate_capped() && !self.is_empty();
-        self.link_state.record_tick(now, !timed_out_connections.is_empty(), is_congested);
+        if is_congested {
+            self.link_state.record_congestion(now);
+        }
+        if !timed_out_connections.is_empty() {
+            self.link_state.record_disconnection(now);
+        }
         timed_out_connections
     }
 

@@ -248,6 +248,14 @@ impl Streams {
             .any(|window| !window.is_slow && (window.next_epoch..window.whole_epochs.end).contains(&epoch))
     }
 
+    /// Whether a stream needs a block whose header is stored, or the scan of an output file has not ended.
+    pub(crate) fn has_undelivered_blocks(&self, local: &LocalChain) -> bool {
+        self.0.values().any(|stream| {
+            stream.heights.start < stream.heights.end.min(local.get_next_height())
+                || stream.unverified_bytes > 0
+        })
+    }
+
     /// Whether a consumer's next block is in `epoch`.
     pub(crate) fn is_epoch_next(&self, local: &LocalChain, epoch: u64) -> bool {
         let heights = local.get_heights(epoch);

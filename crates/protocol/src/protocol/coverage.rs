@@ -14,8 +14,7 @@ impl Protocol {
     /// Starts an audit of the sealed `epoch`, or of a random one, as soon as the node fetches no history.
     pub fn request_audit(&mut self, epoch: Option<u64>) {
         self.coverage.request_audit(epoch);
-        self.are_needs_outdated = true;
-        self.is_pass_due = true;
+        self.schedule.invalidate_needs();
     }
 
     /// What the latest audit shows of the sealed ones among `epochs`.
@@ -29,7 +28,7 @@ impl Protocol {
     /// [`Job::MarkSaved`](crate::Job::MarkSaved). The challenge repeats until the next call.
     pub fn challenge_archived_epoch(&mut self, epoch: u64) {
         self.saver.set_archived_epoch(epoch);
-        self.is_pass_due = true;
+        self.schedule.invalidate_needs();
     }
 
     /// How far the challenge of an archived epoch has come.
@@ -40,7 +39,7 @@ impl Protocol {
     /// Challenges the holders of the certificates of `heights`, by interval, after that of an archived epoch.
     pub fn challenge_archived_certificates(&mut self, heights: BTreeMap<u64, HeightMask>) {
         self.certificates.set_archived_heights(heights);
-        self.is_pass_due = true;
+        self.schedule.invalidate_needs();
     }
 
     /// The first of those heights whose certificate is not known to be saved yet.
@@ -49,6 +48,7 @@ impl Protocol {
     }
 
     pub(super) fn run_challenge_pass(&mut self, epoch: u64) {
+        self.schedule.request_review();
         self.saver.poll(&self.node, &mut self.peering, &mut self.fetcher, &mut self.actions);
         self.certificates.poll(
             &self.node,

@@ -8,12 +8,12 @@ use crate::history::certificates::Certificates;
 use crate::peers::PeerChange;
 use crate::serve::Standing;
 use crate::state::forks;
-use crate::state::holders::record_holdings;
 use crate::state::repair_lists::store_repair_list;
+use crate::wire::certificate_job::CertificateOutcome;
 use crate::wire::event::Event;
 use crate::wire::ids::{ConnectionId, Now, RequestId};
 use crate::wire::job::{JobError, Outcome};
-use crate::wire::message::{ARCHIVE_SLICE, Announcement, Control, Load, Message, Refusal, Request};
+use crate::wire::message::{Control, Load, Message, Refusal, Request};
 
 impl Protocol {
     /// Takes one event. Its actions come from [`poll_action`](Self::poll_action).
@@ -56,11 +56,22 @@ impl Protocol {
                 peering.handle_dial_failed(now, address, kind, cause)
             }
             Event::Disconnected(connection) => peering.handle_disconnected(now, connection),
-            // Echoes are frequent, and concern no other component.
+            // These are frequent, and schedule a pass only if they concern another component.
             Event::Received {
                 connection,
-                message: Message::Control(control @ (Control::Echo { .. } | Control::EchoReply { .. })),
-            } => return self.handle_control(connection, control),
+                message:
+                    Message::Control(
+                        control @ (Control::Echo { .. }
+                        | Control::EchoReply { .. }
+                        | Control::Request { .. }
+                        | Control::Cancel { .. }
+                        | Control::Announce(_)),
+                    ),
+            } => {
+                self.handle_control(connection, control);
+                return self.apply_peer_changes();
+            }
+            Event::Outcome(outcome @ Outcome::Served { .. }) => return self.handle_outcome(outcome),
             Event::Received { connection, message: Message::Control(control) } => {
                 self.handle_control(connection, control)
             }
@@ -73,23 +84,29 @@ impl Protocol {
             Event::DataSent { connection, id } => {
                 return self.serving.handle_sent(now.monotonic, (connection, id), actions);
             }
-            Event::Outcome(outcome) => self.handle_outcome(outcome),
+            Event::Outcome(outcome) => {
+                if !is_routine(&outcome) {
+                    self.schedule.request_review();
+                }
+                self.handle_outcome(outcome)
+            }
             Event::StreamOpened { stream, heights } => {
                 self.streams.open(stream, heights);
-                self.are_needs_outdated = true;
+                self.schedule.invalidate_needs();
             }
             Event::StreamClosed(stream) => {
                 self.streams.close(stream);
-                self.are_needs_outdated = true;
+                self.schedule.invalidate_needs();
             }
         }
         self.apply_peer_changes();
-        self.is_pass_due = true;
+        self.schedule.request_pass();
     }
 
     pub(super) fn apply_peer_changes(&mut self) {
         while let Some(change) = self.peering.poll_change() {
-            self.is_pass_due = true;
+            self.schedule.request_pass();
+            self.schedule.request_review();
             let Self { node, peering, fetcher, actions, .. } = self;
             match change {
                 PeerChange::Joined(connection, info) => {
@@ -130,6 +147,10 @@ impl Protocol {
             }
             Control::Request { id, request } => {
                 self.rebuild.note_request(&request);
+                // The announced load follows the competition for the uplink.
+                if matches!(request, Request::Droplet { .. }) || self.serving.has_bulk_backlog() {
+                    self.schedule.request_review();
+                }
                 // After a seal every node dials hundreds of holders, which must not evict a joiner.
                 if matches!(request, Request::Droplet { .. }) && !id.is_background() {
                     peering.note_client(connection);
@@ -148,7 +169,10 @@ impl Protocol {
                 self.manifests.gossip.handle_signature(node, fetcher, actions, connection, *signature)
             }
             Control::KeyClaims(claims) => {
-                self.manifests.statements.handle_claims(node, fetcher, connection, *claims)
+                self.manifests.statements.handle_claims(node, fetcher, connection, *claims);
+                fetcher.requests.polls.schedule_poll(Requester::Statements);
+                fetcher.requests.polls.schedule_poll(Requester::Manifests);
+                self.schedule.request_review();
             }
             Control::Echo { id } => actions.send_control(
                 connection,
@@ -177,28 +201,6 @@ impl Protocol {
                 }
             }
         }
-    }
-
-    fn handle_announcement(&mut self, connection: ConnectionId, mut announcement: Announcement) {
-        let Self { node, peering, fetcher, actions, .. } = self;
-        let Some(peer) = fetcher.peers.get_mut(connection) else { return };
-        let is_dropped = fetcher.blame.is_dropped(node.now.monotonic, peer.info.key);
-        if announcement.slice == ARCHIVE_SLICE && !is_dropped {
-            announcement.archived_epochs = std::mem::take(&mut announcement.slice_epochs);
-        } else if announcement.slice >= node.config.coding.slice_count || is_dropped {
-            announcement.slice_epochs.clear();
-        }
-        if !peer.info.is_introduced {
-            self.readiness.handle_announcement(node.now, peering, &peer.info, announcement.clock_unix_ms);
-        }
-        peer.piece_offers.remove_complete(&announcement.raw_heights);
-        peer.announcement = announcement;
-        record_holdings(node, peering, fetcher, connection);
-        self.announcer.handle_announcement(node, peering, fetcher, connection);
-        forks::check_tip(node, peering, fetcher, actions, connection);
-        fetcher.requests.polls.schedule_all_polls();
-        self.rebuild.update_holder(fetcher, connection);
-        self.manifests.join.handle_announcement(node);
     }
 
     fn handle_data(&mut self, connection: ConnectionId, id: RequestId, payload: Buffer) {
@@ -240,6 +242,7 @@ impl Protocol {
     }
 
     fn handle_failure(&mut self, pending: &PendingRequest, is_unavailable: bool) {
+        self.schedule.request_review();
         match pending.requester {
             Requester::ForkCheck => forks::handle_refusal(&self.node, &mut self.fetcher, pending.connection),
             Requester::Reads => self.reads.handle_response(pending, None),
@@ -268,7 +271,7 @@ impl Protocol {
         let timed_out_connections =
             fetcher.requests.check_deadlines(node.now.monotonic, &mut fetcher.peers, actions);
         fetcher.get_engine(node, actions).hedge_late_requests();
-        forks::check_all_tips(node, peering, fetcher, actions);
+        fetcher.requests.schedule_active_polls();
         for connection in timed_out_connections {
             peering.drop_peer(node.now, connection, "a request timed out", actions);
         }
@@ -295,24 +298,23 @@ impl Protocol {
                 if self.certificates.is_catching_up(node) {
                     self.announcer.set_load(node, Load::Syncing);
                 }
-                forks::check_all_tips(node, peering, fetcher, actions);
                 self.announcer.refresh(node);
-                self.are_needs_outdated = true;
+                self.schedule.invalidate_needs();
             }
             Outcome::InventoryChanged(inventory) => {
                 self.manifests.checker.handle_inventory(node, peering, fetcher, &mut self.reads, &inventory);
                 self.announcer.set_tested_epochs(self.manifests.checker.list_tested_epochs());
                 node.local.set_inventory(inventory);
                 self.announcer.refresh(node);
-                self.are_needs_outdated = true;
+                self.schedule.invalidate_needs();
             }
             Outcome::OutputChecked(needs) => {
                 self.streams.set_output_needs(needs);
-                self.are_needs_outdated = true;
+                self.schedule.invalidate_needs();
             }
             Outcome::Delivered { stream, next_height, result } => {
                 self.streams.handle_delivered(node, fetcher, stream, next_height, result);
-                self.are_needs_outdated = true;
+                self.schedule.invalidate_needs();
             }
             Outcome::HeadersAppended { source, result } => {
                 // A peer with a longer branch may not have been told this tip, and needs it to halt too.
@@ -419,4 +421,20 @@ impl Protocol {
             }
         }
     }
+}
+
+/// Whether `outcome` is a successful step of following the tip, which starts no timer.
+fn is_routine(outcome: &Outcome) -> bool {
+    matches!(
+        outcome,
+        Outcome::ChainChanged { .. }
+            | Outcome::InventoryChanged(_)
+            | Outcome::Certificate(CertificateOutcome::Changed(_))
+            | Outcome::TipCompared { is_different: false, .. }
+            | Outcome::HeadersAppended { result: Ok(_), .. }
+            | Outcome::BodyLengthsLoaded { result: Ok(_), .. }
+            | Outcome::BodiesStored { result: Ok(_), .. }
+            | Outcome::PieceStored { result: Ok(_), .. }
+            | Outcome::Delivered { result: Ok(_), .. }
+    )
 }

@@ -11,7 +11,7 @@ impl Protocol {
         self.peering.set_leaving(self.node.now, is_leaving, &mut self.actions);
         self.drain.take_if(|_| !is_leaving);
         self.apply_peer_changes();
-        self.is_pass_due = true;
+        self.schedule.invalidate_needs();
     }
 
     /// Starts to drain a node whose store is marked as leaving. Each of `successors` lists the addresses of one node.

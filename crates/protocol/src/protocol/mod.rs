@@ -1,5 +1,6 @@
 //! The state machine of one node.
 
+mod announcements;
 mod coverage;
 mod demand;
 mod dispatch;
@@ -16,7 +17,9 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use self::demand::PeerDemand;
+use self::demand::{PeerDemand, PeerNeed};
+use self::pass::Schedule;
+pub use self::pass::WorkCounts;
 use self::plan::Planner;
 use crate::durability::coverage::Coverage;
 use crate::durability::{Drain, Postponement, Pruner, Retention, Saver};
@@ -45,12 +48,6 @@ use crate::wire::event::{Action, Actions};
 use crate::wire::ids::{Now, RequestId};
 use crate::wire::job::Job;
 use crate::wire::message::ARCHIVE_SLICE;
-
-/// The time between deadline checks is half a typical latency, within these bounds.
-const MIN_TICK_INTERVAL: Duration = Duration::from_millis(10);
-const MAX_TICK_INTERVAL: Duration = Duration::from_millis(100);
-/// The time between checks while the node waits for no data.
-const IDLE_TICK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// One node's protocol logic. It has no sockets, files or clocks: events and time go in, actions come out.
 ///
@@ -86,13 +83,12 @@ pub struct Protocol {
     /// Watches the first block that the node holds neither raw nor as its slice.
     missing_watch: UnavailableWatch,
     needs: Needs,
-    /// Whether the chain, the inventory or a stream has changed since `needs` was computed.
-    are_needs_outdated: bool,
+    /// The result of the last review of the demand.
+    peer_need: PeerNeed,
     /// False for a node that has no seeds and has never had a peer, which may be ready on its own clock.
     expects_peers: bool,
-    is_pass_due: bool,
+    schedule: Schedule,
     started_at: Duration,
-    last_tick_at: Duration,
 }
 
 impl Protocol {
@@ -156,11 +152,10 @@ impl Protocol {
             streams: Streams::default(),
             missing_watch: UnavailableWatch::default(),
             needs: Needs::default(),
-            are_needs_outdated: true,
+            peer_need: PeerNeed::Following,
             expects_peers,
-            is_pass_due: true,
+            schedule: Schedule::new(now.monotonic),
             started_at: now.monotonic,
-            last_tick_at: now.monotonic,
         }
     }
 
@@ -172,8 +167,7 @@ impl Protocol {
                 peers.iter().map(|(connection, peer)| (connection, &peer.info, peer.announcement.load));
             self.serving.poll(now.monotonic, peers, actions);
         }
-        if actions.is_empty() && (self.is_pass_due || now.monotonic >= self.get_next_pass()) {
-            self.is_pass_due = false;
+        if actions.is_empty() && self.is_pass_due(now.monotonic) {
             self.node.now = now;
             self.run_pass();
         }
@@ -189,11 +183,6 @@ impl Protocol {
         self.get_next_pass().min(self.serving.get_next_timeout().unwrap_or(Duration::MAX))
     }
 
-    fn get_next_pass(&self) -> Duration {
-        let timeout = self.get_next_tick().min(self.peering.get_next_timeout());
-        timeout.min(self.announcer.get_next_timeout().unwrap_or(Duration::MAX))
-    }
-
     /// The size of the requested responses of which nothing has been read, and which the kernel may thus hold.
     pub fn get_unstarted_response_bytes(&self) -> u64 {
         self.fetcher.requests.unstarted_bytes
@@ -202,18 +191,5 @@ impl Protocol {
     /// The memory that the pending request `id` has reserved for its response. It may be an estimate of that size.
     pub fn get_reserved_bytes(&self, id: RequestId) -> u64 {
         self.fetcher.requests.get(id).map_or(0, |pending| pending.byte_count)
-    }
-
-    fn get_next_tick(&self) -> Duration {
-        let is_joining = !self.manifests.join.get_deferred_epochs().is_empty();
-        if self.fetcher.requests.is_empty()
-            && !self.rebuild.is_active()
-            && !self.reads.is_active
-            && !is_joining
-        {
-            return self.last_tick_at + IDLE_TICK_INTERVAL;
-        }
-        let interval = Duration::from_secs_f64(self.fetcher.peers.typical.get_latency_s(0) / 2.0);
-        self.last_tick_at + interval.clamp(MIN_TICK_INTERVAL, MAX_TICK_INTERVAL)
     }
 }

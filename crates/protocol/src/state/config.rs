@@ -7,6 +7,7 @@ use std::time::Duration;
 use cistern_code::{EpochSummary, SLICE_DROPLET_COUNT, SliceId};
 use cistern_ledger::{CertificateSchedule, ChainId, CodingParameters};
 
+use super::timing::Timing;
 use crate::memory::PayloadLimits;
 use crate::peers::PeeringConfig;
 use crate::saved_rule::SavedRule;
@@ -65,6 +66,10 @@ impl Config {
     /// The size of a slice of epochs with `body_bytes`, without its proofs.
     pub(crate) fn get_slice_bytes(&self, body_bytes: u64) -> u64 {
         body_bytes.div_ceil(self.coding.symbol_count.into()) * u64::from(SLICE_DROPLET_COUNT)
+    }
+
+    pub(crate) fn get_timing(&self) -> Timing {
+        Timing::new(self.block_interval_ms)
     }
 
     pub(crate) fn get_saved_rule(&self) -> SavedRule {

@@ -44,7 +44,7 @@ pub(crate) fn check_tip(
         && let Some(tip) = peer.announcement.tip.filter(|tip| tip.height < node.local.get_next_height())
         && *matched_tip != Some(tip)
     {
-        if node.local.get_tip() == Some(tip) {
+        if node.local.is_recent_tip(tip) {
             *matched_tip = Some(tip);
         } else if now >= *retry_at && (matched_tip.is_none() || peer.is_responsive(now)) {
             peer.fork_check = ForkCheck::Comparing;

@@ -1,5 +1,6 @@
 //! What this node holds: the state machine's copy of the store's index.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use cistern_code::EpochSummary;
@@ -9,9 +10,13 @@ use super::certificates::LocalCertificates;
 use crate::wire::job::Inventory;
 use crate::wire::message::{MAX_NEW_BLOCK_COUNT, Tip};
 
+/// Covers the age of an announcement, so that its tip is compared without a read of the store.
+const MAX_RECENT_TIP_COUNT: usize = 32;
+
 #[derive(Debug)]
 pub(crate) struct LocalChain {
-    tip: Option<Tip>,
+    /// The tip, and then the latest earlier ones that are its ancestors.
+    recent_tips: VecDeque<Tip>,
     epochs: Vec<EpochSummary>,
     /// The body bytes of all epochs up to and including each index.
     cumulative_bytes: Vec<u64>,
@@ -33,7 +38,7 @@ impl LocalChain {
         sync_heights: Range<u64>,
     ) -> Self {
         let mut chain = Self {
-            tip: None,
+            recent_tips: VecDeque::new(),
             epochs: Vec::with_capacity(epochs.len()),
             cumulative_bytes: Vec::with_capacity(epochs.len()),
             inventory,
@@ -48,7 +53,9 @@ impl LocalChain {
 
     /// Moves the tip. It moves back only when the store has discarded damaged headers.
     pub(crate) fn set_tip(&mut self, tip: Option<Tip>, sealed: Vec<EpochSummary>) {
-        self.tip = tip;
+        let is_extension = tip.is_some_and(|tip| tip.height >= self.get_next_height());
+        self.recent_tips.truncate(if is_extension { MAX_RECENT_TIP_COUNT - 1 } else { 0 });
+        tip.into_iter().for_each(|tip| self.recent_tips.push_front(tip));
         let next_height = self.get_next_height();
         let kept_count = self.epochs.partition_point(|epoch| epoch.last_height < next_height);
         self.epochs.truncate(kept_count);
@@ -97,11 +104,16 @@ impl LocalChain {
     }
 
     pub(crate) fn get_tip(&self) -> Option<Tip> {
-        self.tip
+        self.recent_tips.front().copied()
+    }
+
+    /// Whether `tip` is known to be a block of the held chain.
+    pub(crate) fn is_recent_tip(&self, tip: Tip) -> bool {
+        self.recent_tips.contains(&tip)
     }
 
     pub(crate) fn get_next_height(&self) -> u64 {
-        self.tip.map_or(0, |tip| tip.height + 1)
+        self.get_tip().map_or(0, |tip| tip.height + 1)
     }
 
     pub(crate) fn get_inventory(&self) -> &Inventory {

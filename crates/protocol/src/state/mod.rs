@@ -11,3 +11,4 @@ pub(crate) mod node;
 pub(crate) mod proofs;
 pub(crate) mod repair_lists;
 pub(crate) mod slice_backlog;
+pub(crate) mod timing;

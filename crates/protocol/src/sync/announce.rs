@@ -3,13 +3,13 @@
 //! Each node subscribes to a few of its peers, which announce every change at once. The others announce at a
 //! low rate, so the traffic for a block does not grow with the hundreds of connections of a rebuild.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use rand::seq::{IteratorRandom, SliceRandom};
+use rand::RngExt;
+use rand::seq::IteratorRandom;
 use rangemap::RangeSet;
 
-use super::readiness::get_clock_report_interval;
 use crate::fetch::Peer;
 use crate::peers::DRAIN_CAPABILITY;
 use crate::peers::Peering;
@@ -25,11 +25,6 @@ use crate::wire::peering_message::{MANIFEST_KEYS_CAPABILITY, SLICE_INTRODUCTIONS
 const SUBSCRIPTION_COUNT: usize = 12;
 /// The peers that last supplied a header stay subscribed, whatever load others claim.
 const PROTECTED_SUBSCRIPTION_COUNT: usize = 4;
-/// A peer that has not subscribed is told at most once in this many block intervals, or in the maximum.
-const UNSUBSCRIBED_INTERVAL_BLOCKS: u64 = 8;
-const MAX_UNSUBSCRIBED_INTERVAL: Duration = Duration::from_secs(10);
-/// Announcements to such peers are sent together, at most this much late.
-const UNSUBSCRIBED_BATCH_DELAY: Duration = Duration::from_millis(250);
 /// The peers told at once. The others get the then latest state in later rounds, which bounds the rate of
 /// announcements however fast the holdings change.
 const PEERS_PER_ROUND: usize = 24;
@@ -42,6 +37,19 @@ struct SentAnnouncement {
     version: u64,
     sent_at: Duration,
     certificate_weight: u64,
+    next_height: u64,
+    /// The peer's entry in the queue.
+    queue_key: Option<QueueKey>,
+}
+
+/// The order of announcements: subscribers first, then the peers that have waited longest, and otherwise at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct QueueKey {
+    /// Zero for a subscriber.
+    due_at: Duration,
+    sent_at: Duration,
+    order: u32,
+    connection: ConnectionId,
 }
 
 #[derive(Debug, Default)]
@@ -58,6 +66,9 @@ pub(crate) struct Announcer {
     sent: BTreeMap<ConnectionId, SentAnnouncement>,
     /// The peers that this node has subscribed to; the one that last supplied a header comes last.
     subscriptions: VecDeque<ConnectionId>,
+    /// The peers that lack something of `queued_version`.
+    queue: BTreeSet<QueueKey>,
+    queued_version: u64,
     round_at: Option<Duration>,
     paused_until: Duration,
     next_clock_report_at: Duration,
@@ -128,12 +139,16 @@ impl Announcer {
         self.schedule_round(node.get_time());
     }
 
-    /// Takes a change of the certificates alone. It waits for a tick, so that a new header's certificate is announced
+    /// Takes a change of the certificates alone. It waits for a review, so that a new header's certificate is announced
     /// with that header.
     pub(crate) fn refresh_certificates(&mut self, node: &NodeState) {
-        if self.current.certificate_weight != node.local.certificates.get_announced_weight() {
+        if self.has_outdated_weight(node) {
             self.refresh(node);
         }
+    }
+
+    pub(crate) fn has_outdated_weight(&self, node: &NodeState) -> bool {
+        self.current.certificate_weight != node.local.certificates.get_announced_weight()
     }
 
     /// Returns whether a [`refresh`](Self::refresh) is due.
@@ -182,6 +197,7 @@ impl Announcer {
         actions: &mut Actions,
         connection: ConnectionId,
     ) {
+        self.unqueue_peer(connection);
         self.sent.remove(&connection);
         if self.remove_subscription(connection) {
             let others = self.sent.keys().filter(|other| !self.subscriptions.contains(other));
@@ -263,11 +279,36 @@ impl Announcer {
         &mut self,
         node: &NodeState,
         peering: &Peering,
-        fetcher: &Fetcher,
+        fetcher: &mut Fetcher,
         connection: ConnectionId,
     ) {
-        if let Some(due_at) = self.get_due_time(node, peering, fetcher, connection) {
-            self.schedule_round(due_at);
+        if let Some(due_at) = self.queue_peer(node, peering, fetcher, connection) {
+            self.schedule_round(if due_at.is_zero() { due_at } else { due_at + get_batch_delay(node) });
+        }
+    }
+
+    /// Updates the entry of `connection` in the queue, and returns its due time.
+    fn queue_peer(
+        &mut self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &mut Fetcher,
+        connection: ConnectionId,
+    ) -> Option<Duration> {
+        let due_at = self.get_due_time(node, peering, fetcher, connection);
+        if self.sent.get(&connection)?.queue_key.map(|key| key.due_at) != due_at {
+            self.unqueue_peer(connection);
+            let sent = self.sent.get_mut(&connection)?;
+            let key =
+                QueueKey { due_at: due_at?, sent_at: sent.sent_at, order: fetcher.rng.random(), connection };
+            self.queue.insert(*sent.queue_key.insert(key));
+        }
+        due_at
+    }
+
+    fn unqueue_peer(&mut self, connection: ConnectionId) {
+        if let Some(key) = self.sent.get_mut(&connection).and_then(|sent| sent.queue_key.take()) {
+            self.queue.remove(&key);
         }
     }
 
@@ -284,7 +325,17 @@ impl Announcer {
             actions.send_control(connection, Control::KeyClaims(Box::new(self.key_claims.clone())));
         }
         let (sent_at, certificate_weight) = (node.get_time(), self.current.certificate_weight);
-        self.sent.insert(connection, SentAnnouncement { version: self.version, sent_at, certificate_weight });
+        self.unqueue_peer(connection);
+        self.sent.insert(
+            connection,
+            SentAnnouncement {
+                version: self.version,
+                sent_at,
+                certificate_weight,
+                next_height: node.local.get_next_height(),
+                queue_key: None,
+            },
+        );
         let mut announcement = Announcement {
             clock_unix_ms: node.now.unix_ms,
             is_subscribed: self.subscriptions.contains(&connection),
@@ -311,20 +362,23 @@ impl Announcer {
         connection: ConnectionId,
     ) -> Option<Duration> {
         let sent = self.sent.get(&connection).filter(|sent| sent.version < self.version)?;
-        let peer = (fetcher.peers.get(connection)).filter(|peer| {
-            sent.version < self.slice_version
-                || peering.has_capability(connection, DRAIN_CAPABILITY)
-                || self.has_blocks_for(peer)
-                || self.has_other_certificates_for(peer, sent)
-        })?;
-        let interval =
-            Duration::from_millis(node.config.block_interval_ms.saturating_mul(UNSUBSCRIBED_INTERVAL_BLOCKS));
-        let delay = if peer.announcement.is_subscribed {
-            Duration::ZERO
+        let (peer, timing) = (fetcher.peers.get(connection)?, node.config.get_timing());
+        let delay = if sent.version < self.slice_version
+            || peering.has_capability(connection, DRAIN_CAPABILITY)
+            || self.has_other_certificates_for(peer, sent)
+        {
+            timing.get_holdings_report_interval()
         } else {
-            interval.min(MAX_UNSUBSCRIBED_INTERVAL)
+            // While the chain grows, the peer learns of blocks from its subscriptions.
+            let has_grown = sent.next_height < node.local.get_next_height();
+            let delay = if has_grown {
+                timing.get_block_report_interval()
+            } else {
+                timing.get_holdings_report_interval()
+            };
+            self.has_blocks_for(peer).then_some(delay)?
         };
-        Some(sent.sent_at + delay)
+        Some(if peer.announcement.is_subscribed { Duration::ZERO } else { sent.sent_at + delay })
     }
 
     fn has_blocks_for(&self, peer: &Peer) -> bool {
@@ -353,7 +407,7 @@ impl Announcer {
 
     /// Repeats the announcement to the peers that have had none recently, since they need this node's clock.
     fn report_clock(&mut self, node: &NodeState, peering: &Peering, actions: &mut Actions) {
-        let (now, interval) = (node.get_time(), get_clock_report_interval(node.config.block_interval_ms));
+        let (now, interval) = (node.get_time(), node.config.get_timing().get_clock_report_interval());
         if now >= self.next_clock_report_at {
             self.next_clock_report_at = now + interval / 4;
             let due = self.sent.iter().filter(|(_, sent)| now >= sent.sent_at + interval);
@@ -375,28 +429,28 @@ impl Announcer {
         if self.get_next_timeout().is_none_or(|timeout| now < timeout) {
             return;
         }
-        let mut outdated: Vec<(Duration, ConnectionId)> = self
-            .sent
-            .keys()
-            .filter_map(|&connection| {
-                Some((self.get_due_time(node, peering, fetcher, connection)?, connection))
-            })
-            .collect();
-        outdated.shuffle(&mut fetcher.rng);
-        // Subscribers come first, and then the peers that have waited longest.
-        let is_subscriber =
-            |connection| fetcher.peers.get(connection).is_some_and(|peer| peer.announcement.is_subscribed);
-        outdated.sort_by_cached_key(|&(due_at, connection)| (!is_subscriber(connection), due_at));
-        let sent_count =
-            outdated.iter().take(PEERS_PER_ROUND).take_while(|(due_at, _)| *due_at <= now).count();
-        self.round_at = outdated
-            .get(sent_count)
-            .map(|&(due_at, _)| if due_at <= now { now } else { due_at + UNSUBSCRIBED_BATCH_DELAY });
+        if std::mem::replace(&mut self.queued_version, self.version) != self.version {
+            for connection in Vec::from_iter(self.sent.keys().copied()) {
+                self.queue_peer(node, peering, fetcher, connection);
+            }
+        }
+        let mut sent_count = 0;
+        while sent_count < PEERS_PER_ROUND
+            && let Some(key) = self.queue.first().filter(|key| key.due_at <= now)
+        {
+            self.send_announcement(node, peering, actions, key.connection);
+            sent_count += 1;
+        }
+        let get_round_time =
+            |key: &QueueKey| if key.due_at <= now { now } else { key.due_at + get_batch_delay(node) };
+        self.round_at = self.queue.first().map(get_round_time);
         self.paused_until = now + PAUSE_PER_ANNOUNCEMENT * sent_count as u32;
-        outdated[..sent_count]
-            .iter()
-            .for_each(|&(_, connection)| self.send_announcement(node, peering, actions, connection));
     }
+}
+
+/// Announcements to peers that have not subscribed are sent together, at most this much late.
+fn get_batch_delay(node: &NodeState) -> Duration {
+    node.config.get_timing().get_holdings_report_interval() / 8
 }
 
 /// Whether the node holds a slice of an epoch whose bodies it has never had.

@@ -15,5 +15,6 @@ mod manifest_keys;
 mod memory;
 mod readiness;
 mod relay;
+mod scheduling;
 mod slice_writes;
 mod stalls;

@@ -113,6 +113,15 @@ impl Coverage {
         self.audit.is_some() || self.repairer.is_repairing()
     }
 
+    /// When to call [`Self::review_needs`] if no input changes.
+    pub(crate) fn get_next_timeout(&self) -> Duration {
+        if self.is_running() || self.requested_audit.is_some() {
+            Duration::ZERO
+        } else {
+            self.schedule.get_next_timeout()
+        }
+    }
+
     /// The number of audits that have started, without censuses.
     pub(crate) fn count_started_audits(&self) -> u64 {
         self.audit_count

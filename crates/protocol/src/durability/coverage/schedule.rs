@@ -135,6 +135,12 @@ impl AuditSchedule {
         self.census_at.filter(|&census_at| now >= census_at).map(|_| AuditKind::Census)
     }
 
+    /// When [`Self::poll_due`] must be called next. During an alarm it watches the known peers.
+    pub(super) fn get_next_timeout(&self) -> Duration {
+        let times = [self.early_at, self.census_at, self.recovery_slice_count.map(|_| Duration::ZERO)];
+        times.into_iter().flatten().fold(self.periodic_at, Duration::min)
+    }
+
     pub(super) fn is_periodic_due(&self, now: Duration) -> bool {
         now >= self.periodic_at
     }

@@ -52,6 +52,13 @@ impl CatchUp {
         if next_height > std::mem::replace(&mut self.next_height, next_height) + MAX_FOLLOWING_LAG {
             self.claim_deadline = None;
         }
+        // The vote visits every peer, and decides nothing for a node that lacks no certificate.
+        if node.local.certificates.first_missing_height.is_none()
+            && !self.is_behind
+            && self.seed_deadline.is_some()
+        {
+            return;
+        }
         let witnesses = list_witnesses(node, peering, fetcher);
         if witnesses.is_empty() {
             return;

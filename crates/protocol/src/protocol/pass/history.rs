@@ -26,7 +26,7 @@ impl Protocol {
             self.streams.mark_unreadable(node.get_time(), &node.local, epoch);
             self.coverage.repairer.handle_failed_peel(node, epoch);
             self.manifests.checker.handle_failed_peel(&mut self.reads, epoch);
-            self.are_needs_outdated = true;
+            self.schedule.request_review();
         }
     }
 

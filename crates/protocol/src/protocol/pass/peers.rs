@@ -6,6 +6,7 @@ use crate::protocol::demand::PeerNeed;
 impl Protocol {
     pub(super) fn review_demand(&mut self) {
         let need = self.get_peer_need();
+        self.peer_need = need;
         let is_discovery_limited =
             need == PeerNeed::Following && self.manifests.join.is_discovery_limited(&self.node);
         self.peering.set_discovery_limited(self.node.now, is_discovery_limited);

@@ -1,9 +1,15 @@
 //! Following the tip: headers, certificates, raw bodies, and the load that the node announces.
 
 use crate::protocol::Protocol;
+use crate::state::forks;
 use crate::wire::message::Load;
 
 impl Protocol {
+    pub(super) fn review_tips(&mut self) {
+        forks::check_all_tips(&self.node, &mut self.peering, &mut self.fetcher, &mut self.actions);
+        self.announcer.refresh_certificates(&self.node);
+    }
+
     pub(super) fn review_headers(&mut self) {
         self.needs.review_headers(&self.node, &self.fetcher, self.is_tip_stale());
         self.manifests.join.has_headers =

@@ -11,6 +11,7 @@ use std::time::Duration;
 use super::CLOCK_ALLOWANCE_BLOCKS;
 use crate::address::{Scope, Subnet};
 use crate::peers::{PeerInfo, Peering};
+use crate::state::timing::Timing;
 use crate::wire::ids::{Now, PeerKey};
 use crate::witnesses::{Votes, compute_median};
 
@@ -19,11 +20,6 @@ const WINDOW_SAMPLE_COUNT: usize = 4;
 /// Votes outlive their connections, because a third of liars is often a majority of ten peers.
 pub(super) const MAX_VOTE_COUNT: usize = 256;
 const MAX_VOTE_AGE: Duration = Duration::from_secs(3600);
-
-/// The interval at which a node reports its clock to a peer that gets no other announcement.
-pub(crate) fn get_clock_report_interval(block_interval_ms: u64) -> Duration {
-    Duration::from_millis(block_interval_ms.saturating_mul(8)).clamp(Duration::from_secs(5), MAX_VOTE_AGE / 6)
-}
 
 /// Returns what a clock that reads `unix_ms` at `now` read at monotonic time zero.
 pub(super) fn compute_origin_unix_ms(now: Now, unix_ms: u64) -> i128 {
@@ -116,7 +112,7 @@ impl PeerClocks {
             subnet_cap,
             votes: BTreeMap::new(),
             seed_votes: BTreeMap::new(),
-            report_interval: get_clock_report_interval(block_interval_ms),
+            report_interval: Timing::new(block_interval_ms).get_clock_report_interval(),
             max_drift_ms: i128::from(CLOCK_ALLOWANCE_BLOCKS) * i128::from(block_interval_ms),
         }
     }

@@ -72,7 +72,7 @@ impl ClockConfirmation {
         Ok(())
     }
 
-    fn is_current(&self, now: Now) -> bool {
+    pub(super) fn is_current(&self, now: Now) -> bool {
         let local_origin = compute_origin_unix_ms(now, now.unix_ms);
         self.origin_unix_ms.is_some_and(|origin| origin.abs_diff(local_origin) <= MAX_ORIGIN_JITTER_MS)
     }

@@ -11,7 +11,6 @@ mod confirmation;
 use std::cell::Cell;
 use std::time::Duration;
 
-pub(crate) use self::clocks::get_clock_report_interval;
 use self::clocks::{PeerClocks, Sample, SampleWindow, compute_origin_unix_ms};
 use self::confirmation::ClockConfirmation;
 use super::anchor::append_anchor_cause;
@@ -106,11 +105,14 @@ impl Readiness {
         }
         let is_new_voter = self.peer_clocks.observe_clock(now, peer, clock_unix_ms);
         // A short run must record its confirmation too.
-        if is_new_voter && peer.is_outbound {
+        if is_new_voter && peer.is_outbound && !self.confirmation.is_current(now) {
             self.next_review_at = now.monotonic;
         }
-        self.has_new_later_voter |=
-            is_new_voter && i128::from(clock_unix_ms) > i128::from(now.unix_ms) + self.get_allowance_ms();
+        if i128::from(clock_unix_ms) > i128::from(now.unix_ms) + self.get_allowance_ms() {
+            self.has_new_later_voter |= is_new_voter;
+            let delay = if is_new_voter && peer.is_outbound { Duration::ZERO } else { REVIEW_INTERVAL };
+            self.next_review_at = self.next_review_at.min(now.monotonic + delay);
+        }
     }
 
     /// Keeps a node that has just started from being ready until its first peers have announced their tips, and
@@ -127,7 +129,10 @@ impl Readiness {
         if now >= self.next_review_at {
             self.confirmation.review_clock(node, peering, actions, &self.peer_clocks, false);
             self.review_votes(node.now);
-            self.next_review_at = now + REVIEW_INTERVAL;
+            // `check` tests a recorded confirmation again, so its lapse may be recorded later.
+            let is_settled = self.confirmation.is_current(node.now) && !self.needs_drawn_clocks;
+            let settled_interval = Duration::from_millis(if is_settled { self.block_interval_ms } else { 0 });
+            self.next_review_at = now + REVIEW_INTERVAL.max(settled_interval);
         }
         let Some(deadline) = &mut self.first_peers_deadline else { return false };
         let max_next_height = node.local.get_next_height() + MAX_LAG_BLOCKS - CLOCK_ALLOWANCE_BLOCKS;
