@@ -45,7 +45,7 @@ struct SentAnnouncement {
 /// The order of announcements: subscribers first, then the peers that have waited longest, and otherwise at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct QueueKey {
-    /// Zero for a subscriber.
+    /// Zero for a subscriber or an alarm.
     due_at: Duration,
     sent_at: Duration,
     order: u32,
@@ -61,6 +61,8 @@ pub(crate) struct Announcer {
     key_claims: KeyClaims,
     /// The last version that changed `key_claims`.
     key_version: u64,
+    /// The last version that reported a false manifest. Every peer is told at once, since a node may have no subscriber.
+    alarm_version: u64,
     /// The epochs whose slice is being tested, and is not announced yet.
     tested_epochs: Vec<u64>,
     sent: BTreeMap<ConnectionId, SentAnnouncement>,
@@ -120,6 +122,9 @@ impl Announcer {
             return;
         }
         self.version += 1;
+        if key_claims.reports != self.key_claims.reports {
+            self.alarm_version = self.version;
+        }
         if key_claims != self.key_claims {
             (self.key_claims, self.key_version, self.slice_version) =
                 (key_claims, self.version, self.version);
@@ -378,7 +383,8 @@ impl Announcer {
             };
             self.has_blocks_for(peer).then_some(delay)?
         };
-        Some(if peer.announcement.is_subscribed { Duration::ZERO } else { sent.sent_at + delay })
+        let is_urgent = peer.announcement.is_subscribed || sent.version < self.alarm_version;
+        Some(if is_urgent { Duration::ZERO } else { sent.sent_at + delay })
     }
 
     fn has_blocks_for(&self, peer: &Peer) -> bool {
