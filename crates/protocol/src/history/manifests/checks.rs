@@ -236,7 +236,7 @@ impl ManifestChecker {
         fetcher: &mut Fetcher,
         rebuild: &Rebuild,
         reads: &mut Reads,
-        has_joined: bool,
+        is_copy_idle: bool,
     ) {
         let now = node.get_time();
         if let Some(test) = &self.droplet_test
@@ -254,7 +254,7 @@ impl ManifestChecker {
             self.end_epoch_check(node);
         }
         let is_copying =
-            !has_joined && (self.copied_count > 0 || !node.local.get_missing_slices().is_empty());
+            !is_copy_idle && (self.copied_count > 0 || !node.local.get_missing_slices().is_empty());
         let cost = if is_copying && !rebuild.is_active() { count_rebuild_droplets(node) } else { 0 };
         if self.epoch_check.is_none() && now >= self.next_report_at && cost <= self.get_budget_count() {
             self.epoch_check = self.draw_report(node, fetcher).inspect(|_| self.spent_count += cost);

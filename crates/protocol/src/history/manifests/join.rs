@@ -99,6 +99,12 @@ impl SliceJoin {
         node.local.get_inventory().statements.can_attest() && self.deferred_epochs.contains(&epoch)
     }
 
+    /// Whether the copy has nothing to fetch, and no awaited manifest has arrived lately.
+    pub(crate) fn lacks_manifests(&self, now: Duration) -> bool {
+        self.certified_epochs.is_empty()
+            && self.manifest_wait_since.is_some_and(|since| now >= since + MANIFEST_TIMEOUT)
+    }
+
     /// The verified droplets of the slices that are not stored yet.
     pub(crate) fn count_unstored_bytes(&self, node: &NodeState) -> u64 {
         self.copier.count_unstored_bytes(node)

@@ -10,8 +10,10 @@ impl Protocol {
 
     pub(super) fn review_manifest_checks(&mut self) {
         let Self { node, fetcher, .. } = self;
+        // Peers that have disabled a key withhold its manifests, and only the check of their report ends that wait.
+        let is_copy_idle = self.retention.has_joined || self.manifests.join.lacks_manifests(node.get_time());
         let checker = &mut self.manifests.checker;
-        checker.review_checks(node, fetcher, &self.rebuild, &mut self.reads, self.retention.has_joined);
+        checker.review_checks(node, fetcher, &self.rebuild, &mut self.reads, is_copy_idle);
         (self.needs.checked_epoch, self.needs.reads.test) =
             (checker.get_checked_epoch(), checker.get_tested_symbols());
         if self.announcer.set_tested_epochs(checker.list_tested_epochs()) {
