@@ -154,8 +154,8 @@ fn hash_file(path: &Path) -> blake3::Hash {
     blake3::Hasher::new().update_reader(File::open(path).unwrap()).unwrap().finalize()
 }
 
-/// The liars take turns at `lies`. Returns the log of the rebuild.
-fn check_rebuild(write_chain: impl FnOnce(&Path) -> u64, lies: &[&str], memory_limit_bytes: u64) -> String {
+/// The liars take turns at `lies`.
+fn check_rebuild(write_chain: impl FnOnce(&Path) -> u64, lies: &[&str], memory_limit_bytes: u64) {
     let workspace = TempDir::new().unwrap();
     let directory = workspace.path();
     let shared_directory = SharedDirectory(directory.to_owned());
@@ -171,9 +171,20 @@ fn check_rebuild(write_chain: impl FnOnce(&Path) -> u64, lies: &[&str], memory_l
     let mut seed = spawn_command(directory, 1, "node", None);
     let peer_option = format!("--peer {}", wait_for_listen_address(directory, 1, &mut seed));
     let get_lie = |index: u8| index.is_multiple_of(3).then(|| lies[usize::from(index / 3) % lies.len()]);
-    let _nodes: Vec<NodeProcess> = (2..=NODE_COUNT)
+    let mut nodes: Vec<NodeProcess> = (2..=NODE_COUNT)
         .map(|index| spawn_command(directory, index, &format!("node {peer_option}"), get_lie(index)))
         .collect();
+
+    // Had the newcomer stored a false length, the rebuild in its directory would ban every honest peer.
+    if let Some(index) = (2..=NODE_COUNT).find(|&index| get_lie(index) == Some(FALSE_LENGTHS)) {
+        let address = wait_for_listen_address(directory, index, &mut nodes[usize::from(index) - 2]);
+        let arguments = format!("rebuild --peer {address} --timeout-s 60");
+        let mut newcomer = spawn_command(directory, 0, &arguments, None);
+        while !read_log(directory, 0).contains("it names another height or parent") {
+            assert!(newcomer.0.try_wait().unwrap().is_none(), "{}", read_log(directory, 0));
+            thread::sleep(POLL_INTERVAL);
+        }
+    }
 
     let limits = format!("--until-height {last_height} --memory-limit {memory_limit_bytes} --timeout-s 300");
     let mut rebuild =
@@ -198,7 +209,6 @@ fn check_rebuild(write_chain: impl FnOnce(&Path) -> u64, lies: &[&str], memory_l
             line.split_once("address=127.0.").and_then(|(_, suffix)| suffix.split('.').next()?.parse().ok());
         assert!(index.and_then(get_lie).is_some(), "{line}");
     }
-    log
 }
 
 #[test]
@@ -214,8 +224,7 @@ fn epoch_over_a_limit_of_1_gib_is_rebuilt_from_liars() {
 
 fn check_cometbft_rebuild(epoch_count: u64) {
     let write_chain = |directory: &Path| write_cometbft_chain(directory, epoch_count);
-    let log = check_rebuild(write_chain, &[FALSE_LENGTHS, FALSE_DROPLETS], 1 << 30);
-    assert!(log.contains("it names another height or parent"), "{log}");
+    check_rebuild(write_chain, &[FALSE_LENGTHS, FALSE_DROPLETS], 1 << 30);
 }
 
 #[test]

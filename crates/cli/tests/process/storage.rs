@@ -3,6 +3,8 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
+use cistern_ledger::{ChainParameters, CodingParameters, reference::ChainBuilder, write_record};
+
 use crate::support::{RunningNode, Workspace, run_expecting};
 
 fn run_on_store(workspace: &Workspace, arguments: &str, exit_code: i32, cause: &str) -> String {
@@ -78,4 +80,36 @@ fn verify_names_a_damaged_file_and_changes_it_only_on_request() {
     assert!(run_on_store(&workspace, "verify", 1, "lacks").contains("missing: slices of epochs 0 to 0"));
     run_on_store(&workspace, "import chain.blocks", 0, "");
     run_on_store(&workspace, "verify", 0, "");
+}
+
+#[test]
+fn import_and_status_name_a_chain_that_exceeds_the_cap() {
+    let coding = CodingParameters { epoch_bytes: 12 << 20, ..Default::default() };
+    let parameters =
+        ChainParameters { validator_count: 150, max_block_bytes: 50_000, coding, ..Default::default() };
+    for (handover_interval, is_over_cap) in [(2, true), (200, false)] {
+        let mut builder =
+            ChainBuilder::with_handovers(&parameters, handover_interval.try_into().ok()).unwrap();
+        let (workspace, mut stream) = (Workspace::new(0), Vec::new());
+        for height in 0..=256 {
+            let record = builder.append_block(height * 5000, vec![0; 50_000].into(), false);
+            write_record(&*builder.get_genesis().ledger, &record, &mut stream);
+        }
+        workspace.write_file("genesis.toml", builder.get_genesis_text());
+        workspace.write_file("blocks", stream);
+        let output = workspace
+            .create_command("import --genesis genesis.toml --data-dir data blocks")
+            .output()
+            .unwrap();
+        let log = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.success() && log.contains("slices and headers take") == is_over_cap, "{log}");
+        let node =
+            RunningNode::start(workspace.create_node_command("node --genesis genesis.toml --data-dir data"));
+        let status = node.get_status();
+        assert_eq!(status["storage_alarm"].is_string(), is_over_cap);
+        assert_eq!(
+            status["validators"][0]["public_key"],
+            hex::encode(builder.derive_keys(257)[0].get_public_key())
+        );
+    }
 }

@@ -110,6 +110,8 @@ fn print_genesis(flags: &GenesisFlags) -> Result<()> {
         pin_height: flags.pin_height,
     };
     let mut file = GenesisFile::fetch(&flags.source.create_client()?, options)?;
+    // Symbols end at 64 KiB parts, so with default epochs a rebuild downloads a sixth more than history.
+    file.coding.epoch_bytes *= 2;
     // Manifest keys can be added later, and larger epochs cannot.
     while cistern_code::check_manifest_size(&file.build_genesis()?).is_err() {
         file.coding.epoch_bytes *= 2;
