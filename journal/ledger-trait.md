@@ -76,3 +76,27 @@ A 700-block chain with skewed sizes from the Python implementation verified here
 `generate_chain` verified there, with equal last block ids. Of 25 re-encodings of a genesis file, 19 (BOM and
 CRLF among them) gave the expected result. The other 6 are invalid TOML or have a missing or mistyped value, and
 each is refused with its line and cause.
+
+## A first height other than 0
+
+| Option | Result |
+| --- | --- |
+| Start the store and the protocol at that height | Segments, packs, intervals, prefixes and every recovery path assume 0. Each missed one would be a fault that only such chains have. |
+| Pad the chain with empty blocks | Right for a first height of 1. At 5 million, one epoch has 5 million blocks, and outputs contain records that the chain lacks. |
+| **Count from 0 inside, and convert in commands and in the HTTP API** | The inner crates are unchanged. |
+
+The cost is messages: about 70 format strings name a height. A type that displays with the offset would have to pass through every
+crate, or read a global in libraries. `HeightOffset::convert_text` instead converts the numbers that follow `height`, `heights` or `block`
+where text leaves the process. An audit found two messages that needed that word added. A new message that names a height in another
+way shows it counted from 0. So do the text of `fork-evidence`, which the store parses again, and a certificate schedule.
+
+## No least interval
+
+In a trial, an interval of 1 ms was never ready, and one of 1 s refused a valid block. The chain rule now takes the least interval, and the
+protocol is given half of the expected one. Its proof of readiness is unchanged, with an assumption about 20 blocks in place of a rule
+for each. Estimating the pace from recent headers was rejected: a node that is cut off cannot see the pace rise.
+
+## The standard ledger
+
+It checks a handover's keys with its certificate, not in `expand_header`. The rotating ledger decompresses them each time that a segment
+is read. Its limit on validators is a genesis value, because the largest record prefix sizes manifests and the reads of an output file.

@@ -1,0 +1,87 @@
+# CometBFT
+
+## Problem
+
+Cistern had only run on formats of its own. A trial adapter showed four misfits: no header states the body's length, timestamps keep no
+least interval, the first height is arbitrary, and most blocks of a staked chain change the validator set.
+
+## The length
+
+In the trial a peer added 1 to a length. The newcomer stored the header, and then banned every honest peer.
+
+| Option | Result |
+| --- | --- |
+| Learn lengths from bodies | The epoch layout needs all lengths before any body is decoded. |
+| Send the last part with each header | Up to 64 KiB a header |
+| Let manifest keys sign lengths | Outputs would depend on keys that are trusted for little. |
+| **The inputs of the last SHA-256 compression of the last part, and its Merkle path** | 36 bytes, up to 55 of data, and 32 for each set bit of the part's index |
+
+The padding in that compression holds the part's length, and the signed part count gives the rest. The root is computed from the proof
+instead of being compared with it, so there is one encoding. Another length with the same root is a collision of the compression
+function with a free state. Generic search costs 2^128 even for a proposer who chooses both sides. An inner node cannot pass as the
+leaf, because the part count fixes the depth. No cryptographer has reviewed this.
+
+It assumes parts of exactly 64 KiB and the canonical protobuf. A certified block without them is refused by `feed`, and stops the network.
+
+The block id is the hash of the whole `BlockID`. CometBFT's block hash would be friendlier in a pin, but does not cover the parts.
+
+## Handovers
+
+The first design made each change of the set a handover. It was rejected on arithmetic before it was built: with 150 validators a
+handover takes 6 KB of keys and 11.5 KB of commit on every node, 17% of 50 KB blocks if every second is one. It also breaks the cap with
+2 MB blocks, and a header sync of 7 million would verify 500 million signatures.
+
+| Option | Result |
+| --- | --- |
+| Trim commits to two thirds of the power | Saves most of the commit only if power is skewed. The set remains. |
+| Hand over only at checkpoints | Stops for good at a chain that replaces its set faster, as a young one does. |
+| Changes in certificates | The RPC's `validators` needs every set, and nothing would authenticate those between two certificates. |
+| Changes with Merkle proofs against both `validators_hash` values | Stateless, but over 256 bytes each, and a change of rank moves many leaves. |
+| **Changes in headers, checked against the state; a handover at each checkpoint, or once a sixth of the power has moved** | 10 bytes a change |
+
+This added `advance_validators` and `verify_transition` to the trait. The bound is on the total variation distance `d` between the
+shares of the two sets: signers with over 2/3 of one have over `2/3 − d` of the other. So one comparison replaces the light client's
+count of overlapping signatures, and it holds for any commit, which keeps the choice of handovers a function of the headers. A third
+would be safe under CometBFT's assumptions. A sixth makes a forger need half of the power, and costs handovers only after large moves.
+
+A certificate carries its own changes from the last handover. Proofs and fork checks therefore need no header in between.
+
+## The storage cap
+
+`generate_cometbft_chain genesis.toml 11000 34000`, then `import`: 50.3 KB blocks, 150 validators, a change in every second block.
+
+| Ledger | Headers, bytes a block | With the slice |
+| --- | --- | --- |
+| CometBFT, each change a handover (computed) | 9,200 | 19.5% |
+| **CometBFT** | 533 | 2.30% |
+| Standard, a handover in every second block (computed) | 5,800 | 12.7% |
+| What the cap allows | 130 to 160 | 1.5% |
+
+**The target of 1.5% is missed.** A CometBFT header has ten hashes that differ in each block. Replacing the fields that a node does
+not read by Merkle nodes would leave about 330 bytes, and `header` would then need the body. No form that verifies by itself fits.
+The standard ledger with the same changes and bound would take about 300 bytes, since its validators have equal weights, and each change
+replaces a key. It would also lower its threshold from two thirds to a half, so it keeps plain handovers.
+
+What remains is for nodes to keep only a root and a length for each sealed block, and the headers as coded bundles like certificates.
+Header sync, proofs, fork checks and the RPC would all have to fetch those bundles. It is not built.
+
+## Epochs
+
+Symbols end at parts. With 256 MiB epochs a rebuild of 269 MB downloaded 317 MB, and a slice takes 1.3%. `genesis` writes 512 MiB, where
+it takes 1.24%, which also leaves 40% more for headers.
+
+## Libraries
+
+`tendermint-proto` has the messages and most of their JSON. The `tendermint` crate's types reject or normalize some fields, and a block
+must encode to the same bytes, so it is not used. `ed25519-zebra` implements ZIP 215, CometBFT's rule, on the curve library that the
+workspace already has. Under that rule a batch has the verdict of single checks.
+
+## Checks
+
+- A recording of 100 blocks from CometBFT 0.38.19 went through `genesis` and `feed` into one node. A second node returned all 300
+  responses equal, with proposer priorities through 7 changes of power. Only `canonical` of the last commit differs, since that is the
+  tip. The recording adds and removes no validator, so those steps of the priorities follow CometBFT's algorithm untested.
+- `tendermint-rpc` 0.41's `HttpClient` parsed equal blocks, commits, headers and validators from the node and from the recording, and
+  the node's `status`. That was a separate program, since its dependencies would lengthen every build.
+- Blocks of Osmosis, Cronos and Crypto.org, one with evidence, encode to their own hashes and roots, and back to the same JSON.
+- In the first version of the test with liars, none was asked for headers, because the newcomer's seed was honest. It now starts at a liar.
