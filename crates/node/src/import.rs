@@ -215,7 +215,7 @@ pub(crate) fn import_into_store<Description>(
         ImportError::Fork(fork) => fork.record_evidence(store).into(),
         error => error,
     });
-    let sync_result = store.sync();
+    let sync_result = store.sync_and_compact();
     match result {
         // An interruption tells the operator that all is synced.
         Err(ImportError::Interrupted) if sync_result.is_err() => {}

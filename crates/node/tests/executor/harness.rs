@@ -29,7 +29,7 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct FaultyFileSystem {
-    /// While it is set, no file can be created.
+    /// While it is set, no file can be created, and the tip cannot grow.
     pub is_full: AtomicBool,
     /// Directory syncs wait while it is locked for writing.
     pub sync_lock: RwLock<()>,
@@ -43,7 +43,10 @@ impl FileSystem for FaultyFileSystem {
         {
             hook();
         }
-        if matches!(mode, OpenMode::Create | OpenMode::CreateNew) && self.is_full.load(Ordering::SeqCst) {
+        let is_tip_append = matches!(mode, OpenMode::ReadWrite) && path.ends_with("headers/tip");
+        if (is_tip_append || matches!(mode, OpenMode::Create | OpenMode::CreateNew))
+            && self.is_full.load(Ordering::SeqCst)
+        {
             return Err(io::ErrorKind::StorageFull.into());
         }
         OsFileSystem::default().open_file(path, mode)

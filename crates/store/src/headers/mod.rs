@@ -226,7 +226,10 @@ impl HeaderStore {
         if stored.is_some_and(|stored| stored.segment != stored.record.open_segment) {
             self.written_tip.lock().take();
             let tip = self.state.read().to_tip();
-            self.replace_tip(&tip, &mut durable_page_count)?;
+            // The packs of a later segment may not be durable.
+            if tip.open_segment.get_heights().end == self.get_durable_height() {
+                self.replace_tip(&tip, &mut durable_page_count)?;
+            }
         }
         Ok(())
     }

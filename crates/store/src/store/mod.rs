@@ -310,6 +310,12 @@ impl Store {
         self.headers.certificates.save_summaries()
     }
 
+    /// Like [`sync`](Self::sync), and leaves the files as closing the store does.
+    pub fn sync_and_compact(&self) -> Result<()> {
+        // A failed compaction leaves the durable frames.
+        self.sync().map(|()| _ = self.headers.compact_tip())
+    }
+
     /// The part of [`sync`](Self::sync) that makes headers and bodies durable. It omits the superblock, by which a later
     /// loss is detected, so it does not suffice to confirm blocks to a client.
     pub fn sync_blocks(&self) -> Result<()> {
@@ -423,13 +429,10 @@ impl Store {
 
 impl Drop for Store {
     fn drop(&mut self) {
-        if !self.directory.is_writable() {
-            return;
-        }
-        match self.sync() {
-            // A failure leaves the durable frames.
-            Ok(()) => _ = self.headers.compact_tip(),
-            Err(error) => tracing::warn!(%error, "cannot sync the store while closing it"),
+        if self.directory.is_writable()
+            && let Err(error) = self.sync_and_compact()
+        {
+            tracing::warn!(%error, "cannot sync the store while closing it");
         }
     }
 }
