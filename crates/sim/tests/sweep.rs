@@ -43,19 +43,17 @@ fn a_sweep_skips_costly_seeds_and_run_replays_the_others() {
         serde_json::from_slice(&std::fs::read(directory.path().join(name)).unwrap()).unwrap()
     };
 
-    let output =
-        run_command(&format!("sweep --seeds 0..12 --max-cost {} --report sweep.json", cheapest.cost));
+    let scenario_text = run_command(&format!("generate --sweep {}", cheapest.seed));
+    std::fs::write(directory.path().join("seed.toml"), scenario_text).unwrap();
+    let output = std::thread::scope(|scope| {
+        scope.spawn(|| run_command("run seed.toml --report run.json"));
+        run_command(&format!("sweep --seeds 0..12 --max-cost {} --report sweep.json", cheapest.cost))
+    });
     assert!(String::from_utf8(output).unwrap().contains("1 seeds run, 11 skipped"));
     let result = &read_report("sweep.json")["seeds"][0];
     assert_eq!(result["seed"], json!(cheapest.seed));
     assert!(result["time_ratio"].as_f64().unwrap() >= 1.0, "{result}");
 
-    std::fs::write(
-        directory.path().join("seed.toml"),
-        run_command(&format!("generate --sweep {}", cheapest.seed)),
-    )
-    .unwrap();
-    run_command("run seed.toml --report run.json");
     let report = read_report("run.json");
     assert!(
         report["groups"]
