@@ -5,7 +5,7 @@ use cistern_code::{BufferPool, Commitment, DropletId};
 use cistern_ledger::{BlockId, Certificate, HeaderBatch, ValidatorSignature};
 use cistern_protocol::peers::{
     ForkEvidence, Hello, HolderRequest, Introduction, IntroductionRequest, MAX_PEERING_MESSAGE_BYTES,
-    PeerRecord, PeeringMessage, Query, RecordFilter,
+    PeerRecord, PeeringMessage, Query, RecordFilter, StandingRequest,
 };
 use cistern_protocol::wire::{self, FrameDecoder, MAX_CONTROL_BYTES, WireError};
 use cistern_protocol::{
@@ -123,6 +123,12 @@ fn list_vectors() -> impl Iterator<Item = (Control, String)> {
 }
 
 fn create_peering_vectors() -> Vec<(Control, String)> {
+    let introduction = Box::new(Introduction {
+        key: PeerKey([0xaa; 32]),
+        address: ([127, 0, 0, 1], 7410).into(),
+        is_dialable: true,
+    });
+    let introduction_body = format!("{} 00 7f000001 f239 01", "aa".repeat(32));
     let record = PeerRecord::sign(&SigningKey::from_bytes(&[1; 32]), ([127, 0, 0, 1], 7410).into(), 5, 9);
     let query = Query { max_count: 300, slice: Some(5), known: RecordFilter::default() };
     let vectors = [
@@ -143,6 +149,17 @@ fn create_peering_vectors() -> Vec<(Control, String)> {
         ),
         (PeeringMessage::HolderIntroduction(None), "00 0d 00".to_owned()),
         (
+            PeeringMessage::StandingRequest(Some(StandingRequest {
+                port: 7410,
+                is_dialable: true,
+                known_keys: vec![[1, 2]],
+            })),
+            "00 0e 01 f239 01 01 0102".to_owned(),
+        ),
+        (PeeringMessage::UplinkOffer(None), "00 0f 00".to_owned()),
+        (PeeringMessage::UplinkIntroduction(introduction.clone()), format!("00 10 {introduction_body}")),
+        (PeeringMessage::JoinerIntroduction(introduction.clone()), format!("00 11 {introduction_body}")),
+        (
             PeeringMessage::RequestIntroduction(IntroductionRequest {
                 port: 7410,
                 is_dialable: false,
@@ -150,14 +167,7 @@ fn create_peering_vectors() -> Vec<(Control, String)> {
             }),
             "00 09 f239 00 01".to_owned(),
         ),
-        (
-            PeeringMessage::Introduction(Box::new(Introduction {
-                key: PeerKey([0xaa; 32]),
-                address: ([127, 0, 0, 1], 7410).into(),
-                is_dialable: true,
-            })),
-            format!("00 0a {} 00 7f000001 f239 01", "aa".repeat(32)),
-        ),
+        (PeeringMessage::Introduction(introduction), format!("00 0a {introduction_body}")),
     ];
     vectors.map(|(message, body)| (Control::Peering(message), body)).into()
 }

@@ -19,6 +19,7 @@ use super::bans::BanList;
 use super::config::PeeringConfig;
 use super::entry::{Entry, Source};
 use super::scopes::AllowedScopes;
+use super::tally::BookTally;
 use crate::address::{Scope, Subnet, canonicalize_address};
 use crate::wire::ids::PeerKey;
 use crate::wire::peering_message::Query;
@@ -42,8 +43,10 @@ struct SavedBook {
 
 #[derive(Debug)]
 pub(super) struct AddressBook {
-    /// Contiguous, since each query and dial round scans it. Its order does not depend on its random hasher.
-    pub entries: IndexMap<SocketAddr, Entry>,
+    /// Contiguous, since each query scans it. Its order does not depend on its random hasher.
+    entries: IndexMap<SocketAddr, Entry>,
+    /// That of the allowed addresses.
+    tally: BookTally,
     verify_record: fn(&PeerRecord) -> bool,
     seeds: BTreeSet<SocketAddr>,
     scopes: AllowedScopes,
@@ -68,15 +71,18 @@ impl AddressBook {
                 (address, entry)
             })
             .collect();
-        Self {
+        let mut book = Self {
             pruned_length: entries.len(),
+            tally: BookTally::default(),
             scopes: AllowedScopes::new(config, &saved.seed_scopes, collect_reached_scopes(entries.iter())),
             entries,
             verify_record: config.verify_record,
             seeds: BTreeSet::new(),
             max_current_sequence: u64::MAX,
             is_dirty: false,
-        }
+        };
+        book.tally = book.compute_tally();
+        book
     }
 
     pub(super) fn encode(&self, random: &mut Random) -> Vec<u8> {
@@ -106,8 +112,50 @@ impl AddressBook {
         self.entries.get(&address)
     }
 
-    pub(super) fn get_mut(&mut self, address: SocketAddr) -> Option<&mut Entry> {
-        self.entries.get_mut(&address)
+    /// Returns every `step`th entry from `offset` on.
+    pub(super) fn iter_sample(
+        &self,
+        offset: usize,
+        step: usize,
+    ) -> impl Iterator<Item = (SocketAddr, &Entry)> {
+        let indices = (offset..self.len()).step_by(step);
+        indices.filter_map(|index| self.entries.get_index(index)).map(|(address, entry)| (*address, entry))
+    }
+
+    /// Returns `None` if the book lacks `address`.
+    pub(super) fn update_entry<T>(
+        &mut self,
+        address: SocketAddr,
+        update: impl FnOnce(&mut Entry) -> T,
+    ) -> Option<T> {
+        let change = i32::from(self.is_allowed(address));
+        let entry = self.entries.get_mut(&address)?;
+        self.tally.count_entry(entry, -change);
+        let result = update(entry);
+        self.tally.count_entry(entry, change);
+        Some(result)
+    }
+
+    /// The book must lack `address`.
+    fn insert_entry(&mut self, address: SocketAddr, entry: Entry) {
+        self.tally.count_entry(&entry, self.is_allowed(address).into());
+        self.entries.insert(address, entry);
+    }
+
+    pub(super) fn remove_entry(&mut self, address: SocketAddr) {
+        if let Some(entry) = self.entries.swap_remove(&address) {
+            self.tally.count_entry(&entry, -i32::from(self.is_allowed(address)));
+        }
+    }
+
+    pub(super) fn get_tally(&self) -> &BookTally {
+        &self.tally
+    }
+
+    pub(super) fn compute_tally(&self) -> BookTally {
+        let mut tally = BookTally::default();
+        self.iter().for_each(|(address, entry)| tally.count_entry(entry, self.is_allowed(address).into()));
+        tally
     }
 
     pub(super) fn has_ever_reached_seed(&self) -> bool {
@@ -141,11 +189,14 @@ impl AddressBook {
 
     fn confirm_seed_scopes(&mut self) {
         self.is_dirty |= self.scopes.confirm_scopes(collect_reached_scopes(self.iter_seed_entries()));
+        self.tally = self.compute_tally();
     }
 
     /// Notes that a compatible peer connected from `address`.
     pub(super) fn note_inbound_peer(&mut self, address: SocketAddr) {
-        self.scopes.fallback.extend(Scope::from_ip(address.ip()));
+        if Scope::from_ip(address.ip()).is_some_and(|scope| self.scopes.fallback.insert(scope)) {
+            self.tally = self.compute_tally();
+        }
     }
 
     /// Whether the operator's seeds or settings permit a dial to `address`.
@@ -178,14 +229,17 @@ impl AddressBook {
         let record = record.filter(|record| record.address == address);
         let is_reached = record.is_some_and(|record| self.has_reached(address, record.key));
         let source = if is_reached { Source::Reached } else { source };
-        let entry = self.entries.entry(address).or_insert_with(|| Entry::new(None, Source::Inbound));
-        self.is_dirty |= entry.source != source || entry.record.as_deref() != record;
-        entry.last_holdings.take_if(|_| entry.record.as_deref() != record);
-        entry.record = record.cloned().map(Arc::new);
-        entry.source = source;
-        entry.is_authentic = true;
-        entry.is_attempted = true;
-        entry.failure_count = 0;
+        if !self.entries.contains_key(&address) {
+            self.insert_entry(address, Entry::new(None, Source::Inbound));
+        }
+        let has_changed = self.update_entry(address, |entry| {
+            let has_changed = entry.source != source || entry.record.as_deref() != record;
+            entry.last_holdings.take_if(|_| entry.record.as_deref() != record);
+            (entry.record, entry.source) = (record.cloned().map(Arc::new), source);
+            (entry.is_authentic, entry.is_attempted, entry.failure_count) = (true, true, 0);
+            has_changed
+        });
+        self.is_dirty |= has_changed == Some(true);
         if self.seeds.contains(&address) {
             self.confirm_seed_scopes();
         }
@@ -203,11 +257,11 @@ impl AddressBook {
             if !self.is_allowed(address) || address != canonicalize_address(address) {
                 continue;
             }
-            match self.entries.get_mut(&address) {
+            match self.entries.get(&address) {
                 None => {
                     let mut entry = Entry::new(Some(record), Source::Gossip(reporter));
                     entry.response_index = index as u16;
-                    self.entries.insert(address, entry);
+                    self.insert_entry(address, entry);
                     self.is_dirty = true;
                 }
                 Some(entry)
@@ -216,16 +270,18 @@ impl AddressBook {
                 {
                     replacement_count += 1;
                     if (self.verify_record)(&record) {
-                        // A newer record of the same key shows that its owner has restarted.
-                        if entry
-                            .record
-                            .as_ref()
-                            .is_some_and(|old| old.key == record.key && entry.is_authentic)
-                        {
-                            entry.failure_count = 0;
-                        }
-                        (entry.record, entry.last_holdings) = (Some(record), None);
-                        entry.is_authentic = true;
+                        self.update_entry(address, |entry| {
+                            // A newer record of the same key shows that its owner has restarted.
+                            if entry
+                                .record
+                                .as_ref()
+                                .is_some_and(|old| old.key == record.key && entry.is_authentic)
+                            {
+                                entry.failure_count = 0;
+                            }
+                            (entry.record, entry.last_holdings) = (Some(record), None);
+                            entry.is_authentic = true;
+                        });
                     }
                 }
                 Some(_) => {}
@@ -238,13 +294,15 @@ impl AddressBook {
     /// Anyone can sign a record for any address, and only a dial shows which key is there. A made-up record would else
     /// keep the search from that dial.
     pub(super) fn replace_untried_record(&mut self, record: &Arc<PeerRecord>) {
-        if let Some(entry) = self.entries.get_mut(&record.address)
+        if let Some(entry) = self.entries.get(&record.address)
             && entry.source.is_gossip()
             && !entry.is_attempted
             && entry.record.as_ref().is_some_and(|old| old.key != record.key && old.slice != record.slice)
             && (self.verify_record)(record)
         {
-            (entry.record, entry.is_authentic) = (Some(record.clone()), true);
+            self.update_entry(record.address, |entry| {
+                (entry.record, entry.is_authentic) = (Some(record.clone()), true)
+            });
         }
     }
 
@@ -254,7 +312,7 @@ impl AddressBook {
         entry.is_authentic = entry.is_authentic || entry.record.as_deref().is_some_and(self.verify_record);
         let is_authentic = entry.is_authentic;
         if !is_authentic {
-            self.entries.swap_remove(&address);
+            self.remove_entry(address);
         }
         is_authentic
     }
@@ -268,6 +326,7 @@ impl AddressBook {
             (entry.ban_count, self.is_dirty) = (0, true);
             entry.record.take_if(|record| bans.contains(record.key)).is_none() || self.seeds.contains(address)
         });
+        self.tally = self.compute_tally();
     }
 
     pub(super) fn build_filter(&self, random: &mut Random) -> RecordFilter {

@@ -9,6 +9,7 @@ use super::entry::Source;
 use super::exchange::QueryState;
 use super::holdings::Holdings;
 use super::introductions::IntroductionState;
+use super::standing::StandingState;
 use crate::address::Subnet;
 use crate::wire::ids::{ConnectionId, PeerKey};
 use crate::wire::peering_message::Release;
@@ -41,6 +42,8 @@ pub(super) struct Connection {
     pub serves_dial_back_at: Duration,
     /// Orders peers by when they last supplied verified data; 0 if they never did.
     pub useful_sequence: u64,
+    /// Until this time the peer counts as a joiner that this node serves.
+    pub client_until: Duration,
     /// The capability bits of the peer's hello.
     pub capabilities: u64,
     pub release: Option<Release>,
@@ -52,6 +55,7 @@ pub(super) struct Connection {
     pub is_copy_peer: bool,
     pub queries: QueryState,
     pub introductions: IntroductionState,
+    pub standing: StandingState,
     /// For an introduced peer, the connection on which the introduction arrived.
     pub introducer: Option<ConnectionId>,
 }
@@ -87,6 +91,7 @@ impl Connection {
             next_reachability_check_at: now,
             serves_dial_back_at: now,
             useful_sequence: 0,
+            client_until: Duration::ZERO,
             capabilities: 0,
             release: None,
             holdings: None,
@@ -95,6 +100,7 @@ impl Connection {
             is_copy_peer: false,
             queries: QueryState::new(now),
             introductions: IntroductionState::new(now),
+            standing: StandingState::default(),
             introducer,
         }
     }

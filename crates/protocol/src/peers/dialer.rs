@@ -15,7 +15,7 @@ use super::{Peering, add_jitter};
 use crate::wire::event::{Action, Actions};
 use crate::wire::ids::ConnectionId;
 
-/// A round scans the address book, so the events within this interval share one.
+/// A round ranks hundreds of addresses, so the events within this interval share one.
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The interval of rounds while they are limited by dials in progress or by the dial budget.
@@ -58,6 +58,8 @@ pub(super) struct Dialer {
     pub pending: BTreeMap<SocketAddr, (Duration, Source)>,
     /// Addresses to dial although their owners are connected.
     queued_dials: BTreeSet<SocketAddr>,
+    /// The addresses of connected peers whose dialability one of the two sides needs to know.
+    dial_backs: BTreeSet<SocketAddr>,
     /// The open inbound connections whose listening address no dial has reached.
     pub unconfirmed_peers: BTreeSet<ConnectionId>,
     budget: TokenBucket,
@@ -76,6 +78,7 @@ impl Dialer {
         Self {
             pending: BTreeMap::new(),
             queued_dials: BTreeSet::new(),
+            dial_backs: BTreeSet::new(),
             unconfirmed_peers: BTreeSet::new(),
             budget: TokenBucket::new(now, DIAL_BURST_COUNT),
             last_round_at: now,
@@ -97,6 +100,16 @@ impl Dialer {
         let has_capacity = self.queued_dials.len() < max_queued_count;
         if has_capacity && !self.pending.contains_key(&address) {
             self.queued_dials.insert(address);
+            self.request_round();
+        }
+        has_capacity
+    }
+
+    /// Like [`Self::queue_dial`], for a dial that waits for one of a follower's sockets.
+    pub(super) fn queue_dial_back(&mut self, address: SocketAddr, max_queued_count: usize) -> bool {
+        let has_capacity = self.dial_backs.len() < max_queued_count;
+        if has_capacity && !self.pending.contains_key(&address) {
+            self.dial_backs.insert(address);
             self.request_round();
         }
         has_capacity
@@ -137,17 +150,24 @@ impl Peering {
         }
         self.dial_seeds(now, actions);
         self.dial_missing_peers(now, actions);
-        self.dial_unconfirmed_peers(now, actions);
+        self.dial_inbound_peers(now, actions);
     }
 
-    /// Dials the addresses that inbound peers advertise. Only one that answers is forwarded.
-    fn dial_unconfirmed_peers(&mut self, now: Duration, actions: &mut Actions) {
-        if self.dialer.unconfirmed_peers.is_empty() {
+    /// Starts the requested dial-backs, and then dials the addresses that inbound peers advertise. Only one that answers is
+    /// forwarded.
+    fn dial_inbound_peers(&mut self, now: Duration, actions: &mut Actions) {
+        if self.dialer.dial_backs.is_empty() && self.dialer.unconfirmed_peers.is_empty() {
             return;
         }
         let pending_count = self.dialer.pending.values().filter(|dial| dial.1 == Source::Inbound).count();
         let mut free_count =
-            MAX_CONFIRMATION_COUNT.saturating_sub(pending_count).min(self.count_free_descriptors());
+            MAX_CONFIRMATION_COUNT.saturating_sub(pending_count).min(self.count_free_sockets(now));
+        while free_count > 0
+            && let Some(address) = self.dialer.dial_backs.pop_first()
+        {
+            self.start_dial(now, address, actions);
+            free_count -= 1;
+        }
         while free_count > 0
             && let Some(id) = self.dialer.unconfirmed_peers.pop_first()
         {
@@ -171,10 +191,11 @@ impl Peering {
     pub(super) fn rotate_peer(&mut self, now: Duration, actions: &mut Actions) {
         let interval = if self.demand.is_short { SHORT_ROTATION_INTERVAL } else { IDLE_ROTATION_INTERVAL };
         self.dialer.next_rotation_at = now + add_jitter(interval, &mut self.random);
-        if self.count_free_descriptors() == 0 {
+        if self.count_free_sockets(now) == 0 {
             return;
         }
-        let due = find_candidates(now, &self.book, &self.get_usage(), self.is_urgent()).due;
+        let due =
+            find_candidates(now, &self.book, &self.get_usage(), self.is_urgent(), 1, &mut self.random).due;
         // Half of the rotations skip reported addresses, of which liars may have made up the most.
         let prefers_confirmed =
             self.random.random_bool(0.5) && due.iter().any(|(_, entry)| !entry.source.is_gossip());
@@ -246,18 +267,19 @@ impl Peering {
                 (missing_count * MAX_DIALS_PER_MISSING_PEER)
                     .saturating_sub(self.iter_attempt_times().count()),
             )
-            .min(self.count_free_descriptors())
+            .min(self.count_free_sockets(now))
             .min(MAX_PENDING_DIAL_COUNT.saturating_sub(self.iter_attempt_times().count()))
             .min(self.count_free_window(now))
             .min(self.dialer.budget.refill(now, (target_count / 4).max(4)));
         let mut next_round_at = now + LIMITED_ROUND_INTERVAL;
         if dial_count > 0 {
             let usage = self.get_usage();
-            let candidates = find_candidates(now, &self.book, &usage, self.is_urgent());
+            let candidates =
+                find_candidates(now, &self.book, &usage, self.is_urgent(), dial_count, &mut self.random);
             if candidates.due.len() <= dial_count {
                 next_round_at = candidates.next_due_at.max(now + LIMITED_ROUND_INTERVAL / 4);
             }
-            for address in rank_candidates(&candidates.due, &self.book, usage, &mut self.random) {
+            for address in rank_candidates(&candidates, usage, &mut self.random) {
                 if dial_count == 0 {
                     break;
                 }
@@ -295,12 +317,14 @@ impl Peering {
     }
 
     pub(super) fn start_dial(&mut self, now: Duration, address: SocketAddr, actions: &mut Actions) {
-        let source = self.book.get_mut(address).map_or(Source::Inbound, |entry| {
+        let source = self.book.update_entry(address, |entry| {
             entry.is_attempted = true;
             entry.source
         });
+        let source = source.unwrap_or(Source::Inbound);
         self.dialer.gossip_dial_count += usize::from(source.is_gossip());
         self.dialer.queued_dials.remove(&address);
+        self.dialer.dial_backs.remove(&address);
         self.dialer.pending.insert(address, (now, source));
         actions.push(Action::Dial(address));
     }
@@ -334,10 +358,9 @@ impl Peering {
         SLOW_DIAL_DELAY.max(self.typical_rtt.unwrap_or_default() * 4)
     }
 
-    pub(super) fn count_free_descriptors(&self) -> usize {
-        self.config
-            .max_outbound_count
-            .saturating_sub(self.get_outbound_count() + self.iter_attempt_times().count())
+    /// The dials and outbound handshakes in progress.
+    pub(super) fn count_attempts(&self) -> usize {
+        self.iter_attempt_times().count()
     }
 
     fn get_usage(&self) -> Usage {

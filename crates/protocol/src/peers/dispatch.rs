@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::handshake::sanitize_reason;
+use super::standing::Side;
 use super::{Peering, send_message};
 use crate::wire::event::{Action, Actions};
 use crate::wire::ids::{ConnectionId, Now};
@@ -65,6 +66,18 @@ impl Peering {
             PeeringMessage::RequestHolder(request) => self.handle_holder_request(now, id, request, actions),
             PeeringMessage::HolderIntroduction(holder) => {
                 self.handle_holder_introduction(now, id, holder.map(|holder| *holder), actions)
+            }
+            PeeringMessage::StandingRequest(request) => {
+                self.handle_standing_request(now, id, Side::Joiner, request, actions)
+            }
+            PeeringMessage::UplinkOffer(offer) => {
+                self.handle_standing_request(now, id, Side::Holder, offer, actions)
+            }
+            PeeringMessage::UplinkIntroduction(holder) => {
+                self.handle_match(now, id, Side::Joiner, *holder, actions)
+            }
+            PeeringMessage::JoinerIntroduction(joiner) => {
+                self.handle_match(now, id, Side::Holder, *joiner, actions)
             }
             PeeringMessage::ForkEvidence(evidence) => self.handle_fork_evidence(id, *evidence),
             PeeringMessage::DialBack(port) => self.handle_dial_back(now, id, port),

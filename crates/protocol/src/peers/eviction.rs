@@ -61,7 +61,7 @@ impl AddressBook {
         for group in ranked.chunk_by(|left, right| left.0 == right.0) {
             for (index, &(source, failure_count, rank, address)) in group.iter().enumerate() {
                 if source.is_gossip() && index >= config.max_addresses_per_source {
-                    self.entries.swap_remove(&address);
+                    self.remove_entry(address);
                 } else {
                     let is_protected = source == Source::Reached && index < config.max_address_count / 2;
                     ordered.push((!is_protected, failure_count > 0, index, rank, address));
@@ -78,7 +78,7 @@ impl AddressBook {
                 *subnet_count += 1;
                 kept_count += 1;
             } else {
-                self.entries.swap_remove(&address);
+                self.remove_entry(address);
             }
         }
     }

@@ -14,7 +14,7 @@ use crate::wire::ids::{ConnectionId, Now, PeerKey};
 use crate::wire::peering_message::{
     DRAIN_CAPABILITY, FORK_EVIDENCE_CAPABILITY, Hello, INBOUND_LEASES_CAPABILITY, INTRODUCTIONS_CAPABILITY,
     MANIFEST_KEYS_CAPABILITY, PROTOCOL_VERSIONS, PeeringMessage, SLICE_INTRODUCTIONS_CAPABILITY,
-    TEMPORARY_PEER_FLAG, TEMPORARY_PEERS_CAPABILITY,
+    STANDING_REQUESTS_CAPABILITY, TEMPORARY_PEER_FLAG, TEMPORARY_PEERS_CAPABILITY,
 };
 use crate::wire::record::PeerRecord;
 
@@ -100,6 +100,7 @@ impl Peering {
                 | SLICE_INTRODUCTIONS_CAPABILITY
                 | FORK_EVIDENCE_CAPABILITY
                 | INBOUND_LEASES_CAPABILITY
+                | STANDING_REQUESTS_CAPABILITY
                 | MANIFEST_KEYS_CAPABILITY
                 | TEMPORARY_PEERS_CAPABILITY
                 | if self.is_leaving { DRAIN_CAPABILITY | TEMPORARY_PEER_FLAG } else { 0 }
@@ -199,8 +200,8 @@ impl Peering {
         connection.accepts_fork_evidence = hello.capabilities & FORK_EVIDENCE_CAPABILITY != 0;
         connection.introductions.is_supported = hello.capabilities & INTRODUCTIONS_CAPABILITY != 0;
         self.changes.push_back(PeerChange::Joined(id, connection.info.clone()));
-        if let Some(introducer) = connection.introducer.and_then(|id| self.connections.get_mut(id)) {
-            introducer.introductions.record_success();
+        if is_introduced {
+            self.record_introduced_peer(now, id);
         }
         if is_outbound && self.book.get_seeds().contains(&address) {
             self.last_seed_error = None;
@@ -284,7 +285,7 @@ impl Peering {
             let kind = if is_slow { DialFailure::HandshakeTimeout } else { DialFailure::Rejected };
             self.record_dial_failure(now, address, kind, reason.unwrap_or("closed during the handshake"));
         }
-        if let Some(entry) = connection.get_listen_address().and_then(|address| self.book.get_mut(address)) {
+        if let Some(listen_address) = connection.get_listen_address() {
             // A node that a full seed has refused, or evicted before answering, may know no other address.
             let needs_addresses = connection.is_joined
                 && (connection.queries.requested_count.is_some()
@@ -292,15 +293,17 @@ impl Peering {
                 && self.connections.get_joined_count() == 0;
             let delay =
                 if reason.is_some() && !needs_addresses { CLOSED_REDIAL_DELAY } else { LOST_REDIAL_DELAY };
-            entry.defer_dial(now + add_jitter(delay, &mut self.random));
-            if is_outbound && connection.is_joined {
-                entry.introduction_backoff = connection.introductions.backoff;
-            }
-            if let Some(holdings) = connection.holdings
-                && entry.record.as_deref() == connection.record.as_ref()
-            {
-                entry.last_holdings = Some(Box::new((holdings, connection.last_activity_at)));
-            }
+            self.book.update_entry(listen_address, |entry| {
+                entry.defer_dial(now + add_jitter(delay, &mut self.random));
+                if is_outbound && connection.is_joined {
+                    entry.introduction_backoff = connection.introductions.backoff;
+                }
+                if let Some(holdings) = connection.holdings
+                    && entry.record.as_deref() == connection.record.as_ref()
+                {
+                    entry.last_holdings = Some(Box::new((holdings, connection.last_activity_at)));
+                }
+            });
         }
         if let Some(reason) = reason {
             tracing::debug!(%key, %address, reason, "closed a connection");
@@ -344,7 +347,7 @@ impl Peering {
         self.successor_keys.entry(address).and_modify(|successor_key| *successor_key = Some(key));
         let mut redial_delay = OWN_ADDRESS_REDIAL_DELAY;
         if self.bans.contains(key) {
-            self.book.get_mut(address).into_iter().for_each(|entry| entry.record_ban(now));
+            self.book.update_entry(address, |entry| entry.record_ban(now));
             return false;
         } else if key != self.key {
             let existing = self
@@ -360,14 +363,12 @@ impl Peering {
         } else {
             self.report_own_key(address);
         }
-        self.book.get_mut(address).into_iter().for_each(|entry| entry.defer_dial(now + redial_delay));
+        self.book.update_entry(address, |entry| entry.defer_dial(now + redial_delay));
         false
     }
 
     fn record_dial_failure(&mut self, now: Duration, address: SocketAddr, kind: DialFailure, cause: &str) {
-        if let Some(entry) = self.book.get_mut(address) {
-            entry.record_failure(now, kind, &mut self.random);
-        }
+        self.book.update_entry(address, |entry| entry.record_failure(now, kind, &mut self.random));
         if self.book.get_seeds().contains(&address) {
             self.last_seed_error = Some((address, cause.to_owned()));
         }

@@ -12,6 +12,7 @@ use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::budget::TokenBucket;
 use super::connections::Connection;
+use super::standing::{MAX_OFFER_COUNT, Side};
 use super::{Peering, send_message};
 use crate::address::{ClientGroup, Scope, canonicalize_address};
 use crate::wire::event::{Action, Actions, OpenMethod};
@@ -33,6 +34,11 @@ const REPLACEMENT_INTERVAL: Duration = Duration::from_secs(60);
 /// The delay of an introducer's next request doubles with every second one that gave no peer, up to 2^this seconds.
 const MAX_BACKOFF_EXPONENT: u32 = 9;
 
+/// A joiner keeps its slot for this long after its introduction, and after each request for history.
+pub(super) const CLIENT_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// The transport's timeout, for which an attempt holds its socket.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A connection that opens later than this after an introduction is not its result.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(30);
 /// The least time between two attempts at one [`ClientGroup`].
@@ -46,8 +52,11 @@ const TOKENS_PER_OPERATION: usize = 10;
 #[derive(Debug)]
 struct Attempt {
     started_at: Duration,
-    /// The expected key and its introducer, until that key connects.
-    expected: Option<(PeerKey, ConnectionId)>,
+    key: PeerKey,
+    /// `None` once the key has connected.
+    introducer: Option<ConnectionId>,
+    /// This node's side, if a standing request has led to the attempt.
+    side: Option<Side>,
 }
 
 #[derive(Debug)]
@@ -55,6 +64,8 @@ pub(super) struct Introductions {
     attempts: BTreeMap<ClientGroup, Attempt>,
     budget: TokenBucket,
     pub next_round_at: Duration,
+    /// Whether an offer was matched since the last round.
+    pub needs_renewal: bool,
     next_replacement_at: Duration,
 }
 
@@ -64,6 +75,7 @@ impl Introductions {
             attempts: BTreeMap::new(),
             budget: TokenBucket::new(now, ATTEMPT_BURST_COUNT * TOKENS_PER_OPERATION),
             next_round_at: now,
+            needs_renewal: false,
             next_replacement_at: now + REPLACEMENT_INTERVAL,
         }
     }
@@ -77,7 +89,22 @@ impl Introductions {
     ) -> Option<ConnectionId> {
         let attempt = self.attempts.get_mut(&ClientGroup::from_ip(address.ip()))?;
         let is_current = now < attempt.started_at + ATTEMPT_TIMEOUT;
-        Some(attempt.expected.take_if(|expected| is_current && expected.0 == key)?.1)
+        attempt.introducer.take_if(|_| is_current && attempt.key == key)
+    }
+
+    pub(super) fn count_pending_attempts(&self, now: Duration) -> usize {
+        let is_pending =
+            |attempt: &&Attempt| attempt.introducer.is_some() && now < attempt.started_at + CONNECT_TIMEOUT;
+        self.attempts.values().filter(is_pending).count()
+    }
+
+    pub(super) fn iter_attempted_keys(&self) -> impl Iterator<Item = PeerKey> {
+        self.attempts.values().map(|attempt| attempt.key)
+    }
+
+    /// The attempts that the budget of the node allows.
+    pub(super) fn count_allowed_attempts(&mut self, now: Duration) -> usize {
+        count_operations(&mut self.budget, now)
     }
 
     /// Allows another attempt at the peer of a slice copy. It has exchanged data, so it is no third party.
@@ -94,6 +121,20 @@ pub(super) struct RequestBackoff {
     /// This node's requests since the last one that gave a peer.
     failure_count: u32,
     requested_at: Duration,
+}
+
+impl RequestBackoff {
+    /// Counts a request or an attempt as failed until a peer joins.
+    pub(super) fn record_attempt(&mut self, now: Duration) {
+        (self.failure_count, self.requested_at) = (self.failure_count + 1, now);
+    }
+
+    pub(super) fn get_next_request_time(&self) -> Duration {
+        if self.failure_count == 0 {
+            return Duration::ZERO;
+        }
+        self.requested_at + Duration::from_secs(1 << (self.failure_count / 2).min(MAX_BACKOFF_EXPONENT))
+    }
 }
 
 /// The requests on one connection, in both directions.
@@ -113,7 +154,7 @@ pub(super) struct IntroductionState {
     pub backoff: RequestBackoff,
     /// The peer's request that waits for a partner, as the introduction that the partner gets.
     waiting: Option<Introduction>,
-    pairing_budget: TokenBucket,
+    pub pairing_budget: TokenBucket,
 }
 
 impl IntroductionState {
@@ -129,15 +170,13 @@ impl IntroductionState {
             pairing_budget: TokenBucket::new(now, PAIRING_BURST_COUNT * TOKENS_PER_OPERATION),
         }
     }
+}
 
-    pub(super) fn record_success(&mut self) {
-        self.backoff.failure_count = 0;
-    }
-
-    fn get_next_request_time(&self) -> Duration {
-        let RequestBackoff { failure_count, requested_at } = self.backoff;
-        requested_at + Duration::from_secs(1 << (failure_count / 2).min(MAX_BACKOFF_EXPONENT))
-    }
+pub(super) fn can_pair(left: &Introduction, right: &Introduction) -> bool {
+    let (left_ip, right_ip) = (left.address.ip(), right.address.ip());
+    left_ip != right_ip
+        && Scope::from_ip(left_ip) == Scope::from_ip(right_ip)
+        && !(left.is_dialable && right.is_dialable)
 }
 
 fn count_operations(budget: &mut TokenBucket, now: Duration) -> usize {
@@ -147,20 +186,22 @@ fn count_operations(budget: &mut TokenBucket, now: Duration) -> usize {
 impl Peering {
     /// Trims the introduced peers, and requests further ones or offers this node's uplink.
     pub(super) fn run_introduction_round(&mut self, now: Duration, actions: &mut Actions) {
-        self.introductions.next_round_at = now + ROUND_INTERVAL;
+        (self.introductions.next_round_at, self.introductions.needs_renewal) = (now + ROUND_INTERVAL, false);
         self.introductions.attempts.retain(|_, attempt| now < attempt.started_at + TARGET_INTERVAL);
         self.trim_introduced_peers(now, actions);
-        let Some((port, is_dialable)) =
-            self.get_introduction_port().zip(self.reachability.estimate_dialability())
-        else {
-            return;
-        };
-        let introducers = Vec::from_iter(self.iter_introduced().filter_map(|(_, peer)| peer.introducer));
-        let missing_count = self.get_sought_count().saturating_sub(introducers.len());
-        let is_offering = !is_dialable && introducers.len() < OFFERING_PEER_COUNT;
+        // Each new peer dials back at once, so a joiner that none of this many has reached need not wait for a verdict.
+        let is_unreached =
+            self.demand.is_joiner && self.get_outbound_count() >= self.config.idle_outbound_count;
+        let dialability = self.reachability.estimate_dialability().or(is_unreached.then_some(false));
+        let Some((port, is_dialable)) = self.get_introduction_port().zip(dialability) else { return };
+        self.renew_standing_requests(now, port, is_dialable, actions);
+        let introducers = Vec::from_iter(self.iter_introduced(now).filter_map(|(_, peer)| peer.introducer));
+        let missing_count = self.get_sought_count(now).saturating_sub(introducers.len());
+        let is_offering = !is_dialable && introducers.len() < self.get_accepted_count(now);
         let request_count = missing_count
             .clamp(is_offering.into(), MAX_REQUESTS_PER_ROUND)
-            .min(count_operations(&mut self.introductions.budget, now));
+            .min(self.count_free_introduced_slots(now))
+            .min(self.introductions.count_allowed_attempts(now));
         if request_count == 0 {
             return;
         }
@@ -172,7 +213,7 @@ impl Peering {
             connection.info.is_outbound
                 && state.is_supported
                 && (request.is_seeking || state.unanswered_count == 0 || is_grant_due)
-                && now >= state.get_next_request_time()
+                && now >= state.backoff.get_next_request_time()
                 && introducers.iter().filter(|introducer| *introducer == id).count()
                     < MAX_PEERS_PER_INTRODUCER
         }));
@@ -180,8 +221,7 @@ impl Peering {
         for (id, Connection { introductions: state, .. }) in candidates.into_iter().take(request_count) {
             state.unanswered_count = (state.unanswered_count + 1).min(2);
             state.accepts_joiner = true;
-            state.backoff.failure_count += 1;
-            state.backoff.requested_at = now;
+            state.backoff.record_attempt(now);
             send_message(actions, id, PeeringMessage::RequestIntroduction(request));
         }
     }
@@ -240,7 +280,12 @@ impl Peering {
     }
 
     /// The peer names only the port, so it cannot direct a dial at another host.
-    fn describe_client(&self, id: ConnectionId, port: u16, is_dialable: bool) -> Option<Introduction> {
+    pub(super) fn describe_client(
+        &self,
+        id: ConnectionId,
+        port: u16,
+        is_dialable: bool,
+    ) -> Option<Introduction> {
         let info = &self.connections.get(id)?.info;
         let address = (info.address.ip(), port).into();
         (!info.is_outbound && !info.is_introduced).then_some(Introduction {
@@ -264,17 +309,12 @@ impl Peering {
             return None;
         }
         budget.consume(TOKENS_PER_OPERATION);
-        let ip = requester.address.ip();
         let waiting = (self.connections.iter())
             .filter(|(_, peer)| slice.is_none_or(|slice| peer.info.slice == slice))
             .filter_map(|(id, peer)| {
                 Some((id, slice.and(peer.introductions.joiner_offer).or(peer.introductions.waiting)?))
             });
-        let partners = waiting.filter(|(_, partner)| {
-            partner.address.ip() != ip
-                && Scope::from_ip(partner.address.ip()) == Scope::from_ip(ip)
-                && !(partner.is_dialable && requester.is_dialable)
-        });
+        let partners = waiting.filter(|(_, partner)| can_pair(partner, &requester));
         let (partner_id, partner) = partners.choose(&mut self.random)?;
         let state = &mut self.connections.get_mut(partner_id)?.introductions;
         let message = if state.joiner_offer.take_if(|_| slice.is_some()).is_some() {
@@ -298,8 +338,10 @@ impl Peering {
         let Some(Connection { introductions: state, .. }) = self.connections.get_mut(id) else { return };
         let Some(unanswered_count) = state.unanswered_count.checked_sub(1) else { return };
         state.unanswered_count = unanswered_count;
-        if self.iter_introduced().count() < self.get_sought_count().max(OFFERING_PEER_COUNT) {
-            self.start_attempt(now, id, introduction, actions);
+        if self.iter_introduced(now).count() < self.get_accepted_count(now)
+            && self.count_free_introduced_slots(now) > 0
+        {
+            self.start_attempt(now, id, introduction, None, actions);
         }
     }
 
@@ -318,14 +360,32 @@ impl Peering {
         };
         // A used grant counts like a request, so that it does not raise the attempts that one introducer can cause.
         state.backoff.failure_count += u32::from(!is_response);
-        self.start_attempt(now, id, holder, actions);
+        self.start_attempt(now, id, holder, None, actions);
     }
 
-    fn start_attempt(
+    /// Notes that the introduced peer on `id` has joined. It has consented, so its attempt was none at a third party.
+    pub(super) fn record_introduced_peer(&mut self, now: Duration, id: ConnectionId) {
+        let Some(connection) = self.connections.get_mut(id) else { return };
+        let attempt = self.introductions.attempts.get(&ClientGroup::from_ip(connection.info.address.ip()));
+        let side = attempt.and_then(|attempt| attempt.side);
+        if side == Some(Side::Holder) {
+            connection.client_until = now + CLIENT_TIMEOUT;
+        }
+        if side != Some(Side::Joiner) {
+            self.introductions.budget.refund(TOKENS_PER_OPERATION);
+        }
+        if let Some(introducer) = connection.introducer.and_then(|id| self.connections.get_mut(id)) {
+            introducer.introductions.backoff.failure_count = 0;
+        }
+    }
+
+    /// A joiner's attempts for its standing requests are outside the budget. Like its dials, they have its sockets' bound.
+    pub(super) fn start_attempt(
         &mut self,
         now: Duration,
         id: ConnectionId,
         Introduction { key, address, is_dialable }: Introduction,
+        side: Option<Side>,
         actions: &mut Actions,
     ) {
         let address = canonicalize_address(address);
@@ -338,12 +398,16 @@ impl Peering {
             || self.bans.contains(key)
             || self.connections.find_joined(key).is_some()
             || self.introductions.attempts.contains_key(&target)
-            || count_operations(&mut self.introductions.budget, now) == 0
+            || (side != Some(Side::Joiner) && self.introductions.count_allowed_attempts(now) == 0)
         {
             return;
         }
-        self.introductions.budget.consume(TOKENS_PER_OPERATION);
-        self.introductions.attempts.insert(target, Attempt { started_at: now, expected: Some((key, id)) });
+        if side != Some(Side::Joiner) {
+            self.introductions.budget.consume(TOKENS_PER_OPERATION);
+        }
+        self.introductions
+            .attempts
+            .insert(target, Attempt { started_at: now, key, introducer: Some(id), side });
         // A dialable node waits for the other side's dial.
         if self.reachability.estimate_dialability() != Some(true) {
             let method = match is_dialable {
@@ -355,12 +419,13 @@ impl Peering {
     }
 
     fn trim_introduced_peers(&mut self, now: Duration, actions: &mut Actions) {
-        let introduced = self.iter_introduced().map(|(id, peer)| (peer.useful_sequence, peer.opened_at, id));
-        let (mut ranked, sought_count) = (Vec::from_iter(introduced), self.get_sought_count());
-        let mut surplus_count = ranked.len().saturating_sub(sought_count.max(OFFERING_PEER_COUNT));
+        let introduced =
+            self.iter_introduced(now).map(|(id, peer)| (peer.useful_sequence, peer.opened_at, id));
+        let mut ranked = Vec::from_iter(introduced);
+        let mut surplus_count = ranked.len().saturating_sub(self.get_accepted_count(now));
         if now >= self.introductions.next_replacement_at {
             self.introductions.next_replacement_at = now + REPLACEMENT_INTERVAL;
-            surplus_count = surplus_count.max((ranked.len() >= sought_count).into());
+            surplus_count = surplus_count.max((ranked.len() >= self.get_sought_count(now)).into());
         }
         ranked.sort_unstable();
         for (.., id) in ranked.into_iter().take(surplus_count) {
@@ -368,17 +433,36 @@ impl Peering {
         }
     }
 
-    fn get_sought_count(&self) -> usize {
-        let idle_count =
-            if self.reachability.estimate_dialability() == Some(false) { IDLE_PEER_COUNT } else { 0 };
-        self.demand.introduced_count.max(idle_count).min(self.config.max_inbound_count / 2)
+    /// The introduced peers that the node lacks.
+    pub(crate) fn count_missing_introduced_peers(&self, now: Duration) -> usize {
+        self.get_sought_count(now).saturating_sub(self.iter_introduced(now).count())
     }
 
-    /// The introduced peers, except those of a slice copy.
-    fn iter_introduced(&self) -> impl Iterator<Item = (ConnectionId, &Connection)> {
+    fn get_sought_count(&self, now: Duration) -> usize {
+        let idle_count =
+            if self.reachability.estimate_dialability() == Some(false) { IDLE_PEER_COUNT } else { 0 };
+        self.demand.introduced_count.max(idle_count).min(self.get_accepted_count(now))
+    }
+
+    /// The most introduced peers, other than clients. A follower's clients displace all but `IDLE_PEER_COUNT`.
+    fn get_accepted_count(&self, now: Duration) -> usize {
+        let limit = self.get_introduced_limit();
+        if self.demand.is_joiner {
+            return limit;
+        }
+        let clients =
+            self.connections.iter().filter(|(_, peer)| peer.info.is_introduced && now < peer.client_until);
+        let free_count = limit.saturating_sub(clients.count() + MAX_OFFER_COUNT);
+        free_count.clamp(IDLE_PEER_COUNT, OFFERING_PEER_COUNT).min(limit)
+    }
+
+    /// The introduced peers, except a follower's clients and those of a slice copy.
+    fn iter_introduced(&self, now: Duration) -> impl Iterator<Item = (ConnectionId, &Connection)> {
         let protected_ids = self.connections.list_copy_peers();
-        self.connections
-            .iter()
-            .filter(move |(id, connection)| connection.info.is_introduced && !protected_ids.contains(id))
+        self.connections.iter().filter(move |(id, connection)| {
+            connection.info.is_introduced
+                && (self.demand.is_joiner || now >= connection.client_until)
+                && !protected_ids.contains(id)
+        })
     }
 }

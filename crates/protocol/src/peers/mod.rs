@@ -24,7 +24,10 @@ mod scopes;
 mod search;
 mod seeds;
 mod selection;
+mod sockets;
+mod standing;
 mod status;
+mod tally;
 #[cfg(test)]
 mod tests;
 
@@ -55,7 +58,7 @@ use self::connections::ConnectionTable;
 use self::dialer::Dialer;
 use self::exchange::Exchange;
 use self::handshake::sanitize_reason;
-use self::introductions::Introductions;
+use self::introductions::{CLIENT_TIMEOUT, Introductions};
 use self::maintenance::Maintenance;
 use self::reachability::Reachability;
 use crate::wire::event::Actions;
@@ -101,6 +104,12 @@ pub(crate) struct Demand {
     pub introduced_count: usize,
     /// Whether the connected peers are not enough, so that exchange and retries must stay fast.
     pub is_short: bool,
+    /// Whether the node fetches history. It then leaves standing requests, and has more sockets than a follower.
+    pub is_joiner: bool,
+    /// Whether the node could serve a further joiner.
+    pub has_spare_uplink: bool,
+    /// Whether history fills the uplinks of more drawn peers than can be liars.
+    pub are_peers_loaded: bool,
 }
 
 /// Finds peers, and keeps the set of connections at the size that the node needs.
@@ -234,6 +243,7 @@ impl Peering {
     pub(crate) fn note_client(&mut self, id: ConnectionId) {
         if let Some(connection) = self.connections.get_mut(id) {
             connection.useful_sequence = connection.useful_sequence.max(1);
+            connection.client_until = connection.last_activity_at + CLIENT_TIMEOUT;
         }
     }
 
@@ -268,10 +278,8 @@ impl Peering {
             .connections
             .find_joined(peer.key)
             .and_then(|(_, connection)| connection.get_listen_address());
-        if let Some(entry) =
-            joined.or(peer.is_outbound.then_some(peer.address)).and_then(|address| self.book.get_mut(address))
-        {
-            entry.record_ban(now.monotonic);
+        if let Some(address) = joined.or(peer.is_outbound.then_some(peer.address)) {
+            self.book.update_entry(address, |entry| entry.record_ban(now.monotonic));
         }
         for id in ids {
             self.close_connection(now.monotonic, id, &format!("banned: {reason}"), actions);
@@ -319,7 +327,17 @@ impl Peering {
     }
 
     pub(crate) fn has_untried_address(&self) -> bool {
-        self.book.iter().any(|(address, entry)| !entry.is_attempted && self.book.is_allowed(address))
+        self.book.get_tally().untried_count > 0
+    }
+
+    /// The distinct slices that the known records claim.
+    pub(crate) fn count_known_slices(&self) -> u32 {
+        self.book.get_tally().known_slices.len() as u32
+    }
+
+    /// Those at addresses that have not failed two dials in a row.
+    pub(crate) fn count_live_slices(&self) -> u32 {
+        self.book.get_tally().live_slices.len() as u32
     }
 
     /// Does the work that is due. If there is none, this is a few comparisons.
@@ -349,7 +367,6 @@ impl Peering {
         if now >= self.exchange.next_query_at {
             self.poll_exchange(now, actions);
         }
-        // A round needs no timeout of its own, since it may wait for the next poll.
         if now >= self.introductions.next_round_at {
             self.run_introduction_round(now, actions);
         }
@@ -365,11 +382,14 @@ impl Peering {
             return Duration::ZERO;
         }
         let dial_at = self.dialer.next_round_at.min(self.dialer.next_rotation_at);
-        dial_at.min(self.exchange.next_query_at).min(self.maintenance.next_tick_at)
+        // Any other round of introductions may wait for the next poll.
+        let is_matching = self.demand.is_joiner || self.introductions.needs_renewal;
+        let round_at = if is_matching { self.introductions.next_round_at } else { Duration::MAX };
+        dial_at.min(round_at).min(self.exchange.next_query_at).min(self.maintenance.next_tick_at)
     }
 
     /// The target leaves a sixteenth of the outbound limit for queued dials and rotation.
-    fn get_target_count(&self) -> usize {
+    pub(crate) fn get_target_count(&self) -> usize {
         let limit = self.config.max_outbound_count - self.config.max_outbound_count / 16;
         self.demand.outbound_count.max(self.config.idle_outbound_count).min(limit)
     }

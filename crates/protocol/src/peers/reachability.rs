@@ -442,7 +442,7 @@ impl Peering {
         let Some(connection) = self.connections.get_mut(id) else { return false };
         let is_started = now >= connection.next_reachability_check_at
             && self.book.is_allowed(address)
-            && self.dialer.queue_dial(address, self.config.max_inbound_count);
+            && self.dialer.queue_dial_back(address, self.config.max_inbound_count);
         if is_started {
             connection.next_reachability_check_at = now + REACHABILITY_CHECK_INTERVAL;
         }

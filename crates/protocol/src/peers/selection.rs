@@ -15,6 +15,12 @@ use super::book::AddressBook;
 use super::entry::{Entry, Source};
 use crate::address::Subnet;
 
+/// A round examines about this many addresses, or `ADDRESSES_PER_DIAL` for each dial, however large the book is.
+const MIN_SAMPLE_COUNT: usize = 512;
+const ADDRESSES_PER_DIAL: usize = 8;
+/// The delay after which another sample may find what this one has missed.
+const RESAMPLE_DELAY: Duration = Duration::from_millis(250);
+
 /// The dials and connections that exist already.
 #[derive(Default)]
 pub(super) struct Usage {
@@ -27,7 +33,6 @@ pub(super) struct Usage {
 struct SourceUsage {
     joined_count: u32,
     pending_count: u32,
-    failed_count: u32,
 }
 
 impl Usage {
@@ -53,6 +58,8 @@ pub(super) struct Candidates<'a> {
     pub due: Vec<(SocketAddr, &'a Entry)>,
     /// When the first of the other addresses becomes due.
     pub next_due_at: Duration,
+    /// The estimated number of addresses of each source whose last dial failed.
+    failed_counts: BTreeMap<Source, u32>,
 }
 
 pub(super) fn find_candidates<'a>(
@@ -60,11 +67,20 @@ pub(super) fn find_candidates<'a>(
     book: &'a AddressBook,
     usage: &Usage,
     is_urgent: bool,
+    dial_count: usize,
+    random: &mut Random,
 ) -> Candidates<'a> {
-    let mut candidates = Candidates { due: Vec::new(), next_due_at: Duration::MAX };
-    for (address, entry) in
-        book.iter().filter(|(address, _)| book.is_allowed(*address) && !usage.contains(*address))
-    {
+    let step = (book.len() / MIN_SAMPLE_COUNT.max(ADDRESSES_PER_DIAL.saturating_mul(dial_count))).max(1);
+    let (offset, next_due_at) =
+        if step > 1 { (random.random_range(..step), now + RESAMPLE_DELAY) } else { (0, Duration::MAX) };
+    let mut candidates = Candidates { due: Vec::new(), next_due_at, failed_counts: BTreeMap::new() };
+    for (address, entry) in book.iter_sample(offset, step) {
+        if entry.failure_count > 0 {
+            *candidates.failed_counts.entry(entry.source).or_default() += step as u32;
+        }
+        if !book.is_allowed(address) || usage.contains(address) {
+            continue;
+        }
         match entry.get_next_dial_time(is_urgent) {
             due_at if due_at <= now => candidates.due.push((address, entry)),
             due_at => candidates.next_due_at = candidates.next_due_at.min(due_at),
@@ -73,18 +89,13 @@ pub(super) fn find_candidates<'a>(
     candidates
 }
 
-/// Orders `due` from the best address to dial to the worst.
+/// Orders the due `candidates` from the best address to dial to the worst.
 pub(super) fn rank_candidates(
-    due: &[(SocketAddr, &Entry)],
-    book: &AddressBook,
+    candidates: &Candidates,
     mut usage: Usage,
     random: &mut Random,
 ) -> Vec<SocketAddr> {
-    for (_, entry) in book.iter().filter(|(_, entry)| entry.failure_count > 0) {
-        usage.sources.entry(entry.source).or_default().failed_count += 1;
-    }
-    let mut ranked: Vec<_> = due
-        .iter()
+    let mut ranked: Vec<_> = (candidates.due.iter())
         .map(|&(address, entry)| {
             // One address of each subnet comes first, however many keys it has.
             let is_subnet_used = !usage.outbound_subnets.insert(Subnet::from_ip(address.ip()));
@@ -101,8 +112,9 @@ pub(super) fn rank_candidates(
     let mut scheduled = Vec::with_capacity(ranked.len());
     for group in groups {
         let source = group[0].0;
-        let SourceUsage { joined_count, pending_count, failed_count } =
+        let SourceUsage { joined_count, pending_count } =
             usage.sources.get(&source).copied().unwrap_or_default();
+        let failed_count = candidates.failed_counts.get(&source).copied().unwrap_or(0);
         // Reached addresses weigh as much as all other sources together.
         let share = if source == Source::Reached { (group_count - 1).max(1) as f64 } else { 1.0 };
         let weight = share * f64::from(joined_count + 1) / f64::from(joined_count + failed_count + 1);

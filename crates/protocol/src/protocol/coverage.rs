@@ -64,6 +64,7 @@ impl Protocol {
             &self.fetcher,
             &mut self.actions,
             PeerNeed::Checking { epoch },
+            self.load.get_load(),
         );
         self.peering.poll(self.node.now, &mut self.actions);
         self.apply_peer_changes();

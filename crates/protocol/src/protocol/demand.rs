@@ -9,6 +9,7 @@ use crate::peers::Peering;
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
 use crate::wire::event::Actions;
+use crate::wire::message::Load;
 
 /// The outbound connections of a node that looks for a newer tip or a missing body.
 const SEARCH_OUTBOUND_COUNT: usize = 24;
@@ -25,8 +26,10 @@ const CONNECTIONS_PER_REPLACEMENT: usize = 24;
 
 /// The least outbound connections of a rebuild: enough for low degrees with a third of them lying.
 const MIN_REBUILD_OUTBOUND_COUNT: usize = 400;
-/// The undialable holders that a rebuild seeks.
-const REBUILD_INTRODUCED_COUNT: usize = 128;
+/// The least number of undialable holders that a rebuild seeks.
+const MIN_REBUILD_INTRODUCED_COUNT: usize = 64;
+/// A holder that has this many headers past its gapless bodies takes no further joiner.
+const MAX_OFFERING_LAG_BLOCK_COUNT: u64 = 5;
 /// A rebuild keeps this many connections for each peer that is sending, so that it can leave out the slow ones.
 const CONNECTIONS_PER_SENDER: u64 = 3;
 /// Each connection beyond the least needs this many droplets that remain to be fetched. It costs about as many
@@ -64,6 +67,7 @@ pub(crate) struct PeerDemand {
     lagging_until: Duration,
     /// The most connections that the current rebuild could use.
     rebuild_outbound_count: usize,
+    rebuild_introduced_count: usize,
 }
 
 impl PeerDemand {
@@ -78,6 +82,7 @@ impl PeerDemand {
         fetcher: &Fetcher,
         actions: &mut Actions,
         need: PeerNeed,
+        load: Load,
     ) {
         if node.local.get_first_missing_height() + MIN_LAG_BLOCK_COUNT <= node.local.get_next_height()
             && need.is_following()
@@ -99,16 +104,40 @@ impl PeerDemand {
             PeerNeed::Checking { .. } => (get_checked_holder_count(&node.config.coding), true),
             PeerNeed::Rebuilding { is_stalled, .. } => (self.rebuild_outbound_count, is_stalled),
         };
-        let introduced_count = match need {
-            PeerNeed::Rebuilding { .. } => REBUILD_INTRODUCED_COUNT,
-            _ if self.is_lagging(node) => SEARCH_OUTBOUND_COUNT,
-            _ => 0,
+        let is_joiner = matches!(need, PeerNeed::Rebuilding { .. });
+        self.rebuild_introduced_count = if is_joiner {
+            (CONNECTIONS_PER_SENDER as usize * count_senders(node, fetcher, |peer| peer.info.is_introduced))
+                .max(self.rebuild_introduced_count)
+                .max(MIN_REBUILD_INTRODUCED_COUNT)
+        } else {
+            0
         };
-        peering.set_demand(Demand { outbound_count, introduced_count, is_short });
+        let lagging_count = if self.is_lagging(node) { SEARCH_OUTBOUND_COUNT } else { 0 };
+        let has_spare_uplink = load == Load::Idle
+            && node.local.get_next_height()
+                < node.local.get_first_missing_height() + MAX_OFFERING_LAG_BLOCK_COUNT;
+        peering.set_demand(Demand {
+            outbound_count,
+            introduced_count: self.rebuild_introduced_count.max(lagging_count),
+            is_short,
+            is_joiner,
+            has_spare_uplink,
+            are_peers_loaded: has_spare_uplink && are_drawn_peers_loaded(fetcher),
+        });
         if need.is_following() || node.get_time() < self.replace_at {
             return;
         }
         self.replace_at = node.get_time() + REPLACEMENT_INTERVAL;
+        if is_joiner && peering.count_missing_introduced_peers(node.get_time()) == 0 {
+            let useless = (fetcher.peers.iter())
+                .filter(|(_, peer)| peer.info.is_introduced && !peer.is_syncing())
+                .filter_map(|(connection, peer)| Some((connection, find_replacement_reason(peer, need)?)));
+            for (connection, reason) in
+                useless.take(MIN_REBUILD_INTRODUCED_COUNT / CONNECTIONS_PER_REPLACEMENT)
+            {
+                peering.drop_peer(node.now, connection, reason, actions);
+            }
+        }
         // A peer is dropped only to make room, so one that may still help is never lost for nothing.
         // While the current peers suffice, one that was tried before is no better than they are.
         let has_substitute =
@@ -116,7 +145,9 @@ impl PeerDemand {
         let connected_count = peering.get_outbound_count();
         // Many untried addresses cannot be dialed, so a peer that is only slow stays until all connections are in use.
         let min_percent = if is_short { 90 } else { 98 };
-        if connected_count < outbound_count * min_percent / 100 || !has_substitute {
+        if connected_count < outbound_count.min(peering.get_target_count()) * min_percent / 100
+            || !has_substitute
+        {
             return;
         }
         let outbound = || fetcher.peers.iter().filter(|(_, peer)| peer.info.is_outbound);
@@ -149,9 +180,20 @@ fn count_useful_connections(node: &NodeState, fetcher: &Fetcher, first_epoch: u6
     if fetcher.requests.is_link_limited() || fetcher.peers.are_loaded() {
         return MIN_REBUILD_OUTBOUND_COUNT;
     }
+    let sender_count = count_senders(node, fetcher, |_| true) as u64;
+    MIN_REBUILD_OUTBOUND_COUNT.max((CONNECTIONS_PER_SENDER * sender_count).min(max_count) as usize)
+}
+
+fn count_senders(node: &NodeState, fetcher: &Fetcher, is_counted: impl Fn(&Peer) -> bool) -> usize {
     let senders =
         fetcher.peers.iter().filter(|(_, peer)| !peer.is_idle() && peer.is_reliable(node.get_time()));
-    MIN_REBUILD_OUTBOUND_COUNT.max((CONNECTIONS_PER_SENDER * senders.count() as u64).min(max_count) as usize)
+    senders.filter(|(_, peer)| is_counted(peer)).count()
+}
+
+fn are_drawn_peers_loaded(fetcher: &Fetcher) -> bool {
+    let outbound = fetcher.peers.iter().filter(|(_, peer)| peer.info.is_outbound);
+    3 * outbound.clone().filter(|(_, peer)| peer.announcement.load == Load::Serving).count()
+        > outbound.count()
 }
 
 fn find_replacement_reason(peer: &Peer, need: PeerNeed) -> Option<&'static str> {

@@ -152,7 +152,8 @@ impl Protocol {
                     self.schedule.request_review();
                 }
                 // After a seal every node dials hundreds of holders, which must not evict a joiner.
-                if matches!(request, Request::Droplet { .. }) && !id.is_background() {
+                let is_syncing = fetcher.peers.get(connection).is_some_and(|peer| peer.is_syncing());
+                if (is_syncing || matches!(request, Request::Droplet { .. })) && !id.is_background() {
                     peering.note_client(connection);
                 }
                 if let Some(peer) = fetcher.peers.get(connection) {

@@ -38,11 +38,17 @@ pub const BUNDLE_ROOTS_CAPABILITY: u64 = 1 << 7;
 /// The bit of [`Hello::capabilities`] for introductions that name a slice id, and for provisional slices.
 pub const SLICE_INTRODUCTIONS_CAPABILITY: u64 = 1 << 8;
 
+/// The bit of [`Hello::capabilities`] for [`PeeringMessage::StandingRequest`] and [`PeeringMessage::UplinkOffer`].
+pub const STANDING_REQUESTS_CAPABILITY: u64 = 1 << 13;
+
 /// The bit of [`Hello::capabilities`] for a sender that dials again later if a full node refuses it.
 pub const INBOUND_LEASES_CAPABILITY: u64 = 1 << 14;
 
 /// The largest number of records in [`PeeringMessage::Records`].
 pub const MAX_RECORDS_PER_MESSAGE: usize = 512;
+
+/// The largest useful length of [`StandingRequest::known_keys`].
+pub const MAX_KNOWN_KEY_COUNT: usize = 512;
 
 /// An upper bound on the encoded length of a [`PeeringMessage`] from an honest peer.
 pub const MAX_PEERING_MESSAGE_BYTES: usize = 72 << 10;
@@ -80,6 +86,14 @@ pub enum PeeringMessage {
     /// Names a claimant of the requested slice, which is told about the receiver at the same time: by this message, or
     /// by an [`Self::Introduction`] if it lacks [`SLICE_INTRODUCTIONS_CAPABILITY`].
     HolderIntroduction(Option<Box<Introduction>>),
+    /// Asks for one [`Self::UplinkIntroduction`], now or later. `None` withdraws the request.
+    StandingRequest(Option<StandingRequest>),
+    /// Asks for one [`Self::JoinerIntroduction`], now or later. `None` withdraws the offer.
+    UplinkOffer(Option<StandingRequest>),
+    /// Names the sender of an offer, which gets a [`Self::JoinerIntroduction`] at the same time.
+    UplinkIntroduction(Box<Introduction>),
+    /// Names the sender of a standing request.
+    JoinerIntroduction(Box<Introduction>),
 }
 
 /// The headers of the sender's branch from a conflicting one to the next certificate.
@@ -151,6 +165,17 @@ pub struct HolderRequest {
     pub port: u16,
     /// Whether the sender can be dialed.
     pub is_dialable: bool,
+}
+
+/// The consent of a joiner, or of a holder with a spare uplink, to one connection with a node of the other kind.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StandingRequest {
+    /// As in [`IntroductionRequest`].
+    pub port: u16,
+    /// Whether the sender can be dialed.
+    pub is_dialable: bool,
+    /// The first bytes of the keys that the sender has connected or tried. Only the first [`MAX_KNOWN_KEY_COUNT`] count.
+    pub known_keys: Vec<[u8; 2]>,
 }
 
 /// An introducer's unverified description of a node.

@@ -4,8 +4,8 @@ use rand::{Rng, RngExt};
 
 use super::CertificateForgery;
 use crate::spec::{
-    BehaviorKind, CertificateLieMode, ColludeMode, GreedyMode, PeerLieMode, RequestClass, StallMode,
-    TipLieMode, WithholdMode,
+    BehaviorKind, CertificateLieMode, ColludeMode, GreedyMode, IntroductionLieMode, PeerLieMode,
+    RequestClass, StallMode, TipLieMode, WithholdMode,
 };
 
 /// A [`BehaviorKind`] with no open mode.
@@ -19,6 +19,7 @@ pub(super) enum Lie {
     Withhold(WithholdMode),
     Tip(TipLieMode),
     Peer(PeerLieMode),
+    Introduction(IntroductionLieMode),
     Certificate(CertificateForgery),
     Greedy(GreedyMode),
     Reidentify,
@@ -53,6 +54,7 @@ impl Lie {
             BehaviorKind::PeerLie { mode } => {
                 Self::Peer(draw_default(mode, &[OnlyLiars, MadeUp, Impersonate], rng))
             }
+            BehaviorKind::IntroductionLie { mode } => Self::Introduction(mode),
             BehaviorKind::CertificateLie { mode } => {
                 let shard_index = match draw_default(mode, &[RawClaims, OneShard, ForgedBundle], rng) {
                     RawClaims => None,
@@ -80,7 +82,7 @@ impl Lie {
             Self::Collude(_) => &[Droplets],
             Self::Tip(_) | Self::Certificate(_) => &[Headers],
             Self::Peer(_) => &[Peers],
-            Self::Greedy(_) | Self::Reidentify | Self::RotateKeys => &[],
+            Self::Greedy(_) | Self::Introduction(_) | Self::Reidentify | Self::RotateKeys => &[],
         }
     }
 }

@@ -10,6 +10,7 @@ mod environment;
 mod graphs;
 mod greedy;
 mod identity;
+mod introductions;
 mod lie;
 mod payload;
 mod peers;
@@ -48,6 +49,7 @@ pub struct Liar {
     /// In the scenario's order, which is the order in which they change a message.
     behaviors: Vec<(Lie, Behavior)>,
     address: SocketAddr,
+    is_dialable: bool,
     group_seed: u64,
     rng: Mutex<SeededRng>,
     environment: Arc<dyn LiarEnvironment>,
@@ -70,6 +72,7 @@ impl Liar {
             identity: Identity::new(profile.seed),
             behaviors,
             address: profile.address,
+            is_dialable: profile.inbound,
             group_seed: profile.group_seed,
             rng: Mutex::new(rng),
             graphs: EpochGraphs::new(environment.clone()),

@@ -90,7 +90,10 @@ impl Session {
             }
             // An offer shows which epoch the peer is rebuilding.
             Message::Control(Control::Symbols(offer)) => false_offer = self.claim_all_symbols(offer),
-            Message::Control(Control::Peering(message)) => self.observe_peering(message),
+            Message::Control(Control::Peering(message)) => {
+                self.observe_peering(message);
+                false_offer = self.renew_false_request(message);
+            }
             Message::Control(_) => {}
         }
         let greedy_behavior = self.liar.behaviors.iter().find_map(|&(lie, _)| match lie {
@@ -114,6 +117,9 @@ impl Session {
                 self.answer_query(records)
             }
             Message::Control(Control::Peering(PeeringMessage::Hello(hello))) => self.send_hello(hello),
+            Message::Control(Control::Peering(message)) if self.replaces_false_request(&message) => {
+                Delivery::default()
+            }
             Message::Control(Control::Pieces { .. }) if self.shows_stale_tip() => Delivery::default(),
             message => Delivery::from_message(message),
         }
@@ -273,7 +279,7 @@ impl Session {
     }
 
     /// Returns the rate of `lie` if the node has that behavior and its triggers have passed.
-    fn find_rate(&self, lie: Lie) -> Option<f64> {
+    pub(super) fn find_rate(&self, lie: Lie) -> Option<f64> {
         (self.liar.behaviors.iter())
             .find(|(own_lie, behavior)| *own_lie == lie && self.liar.is_triggered(behavior, self.target))
             .map(|(_, behavior)| behavior.rate)

@@ -91,6 +91,8 @@ pub enum BehaviorKind {
     TipLie { mode: Option<TipLieMode> },
     /// Misrepresents the set of peers.
     PeerLie { mode: Option<PeerLieMode> },
+    /// Asks each introducer for matches without end, and makes no attempt for any.
+    IntroductionLie { mode: IntroductionLieMode },
     /// Claims certificates that do not exist.
     CertificateLie { mode: Option<CertificateLieMode> },
     /// Requests as much data as its peers will send. Without a mode, it requests droplets.
@@ -175,6 +177,16 @@ pub enum PeerLieMode {
     MadeUp,
     /// Claims another node's identity.
     Impersonate,
+}
+
+/// Which side of a standing request is feigned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum IntroductionLieMode {
+    /// A joiner. Holders then connect to a dialable liar, and fail to connect to another.
+    StandingRequest,
+    /// A holder with a spare uplink.
+    SpareCapacity,
 }
 
 /// What backs a false claim of certificates.

@@ -7,7 +7,6 @@
 //! Early audits follow a mass join, so they run in the background: a loaded holder refuses them. Periodic ones take
 //! their fair share, or greedy peers could prevent every audit and so every repair.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -118,8 +117,7 @@ impl AuditSchedule {
             None => {
                 (self.recovery_at, self.is_recovery_pending, self.recovery_attempt_count) = (None, false, 0)
             }
-            Some(slice_count)
-                if !self.is_recovery_pending && count_known_slices(node, peering) < slice_count => {}
+            Some(slice_count) if !self.is_recovery_pending && peering.count_live_slices() < slice_count => {}
             Some(_) => {
                 self.is_recovery_pending = true;
                 _ = self
@@ -227,15 +225,7 @@ fn needs_early_audit(node: &NodeState) -> bool {
 
 /// Whether known peers claim enough distinct slices. In a smaller network an early audit would confirm nothing.
 fn can_confirm_epochs(node: &NodeState, peering: &Peering) -> bool {
-    let slices: BTreeSet<_> = peering.iter_known_holders(node.now).map(|known| known.slice).collect();
-    slices.len() >= node.config.coding.min_saved_slices as usize
-}
-
-/// The distinct slices of the known peers that have not failed two dials in a row. A single dial also fails under load,
-/// and only an audit may repeat it.
-fn count_known_slices(node: &NodeState, peering: &Peering) -> u32 {
-    let holders = peering.iter_known_holders(node.now).filter(|known| known.failure_count < 2);
-    BTreeSet::from_iter(holders.map(|known| known.slice)).len() as u32
+    peering.count_known_slices() >= node.config.coding.min_saved_slices
 }
 
 fn draw_periodic_time(node: &NodeState, fetcher: &mut Fetcher, factors: Range<f64>) -> Duration {

@@ -175,7 +175,7 @@ fn claimant_replaces_a_record_of_another_key_only_at_an_untried_address() {
         let mut book = AddressBook::load(&[], &create_config());
         book.insert_reported([create_record(address, u64::MAX)], create_subnet(1));
         assert!(book.authenticate(address));
-        book.get_mut(address).unwrap().is_attempted = is_attempted;
+        book.update_entry(address, |entry| entry.is_attempted = is_attempted).unwrap();
         book.replace_untried_record(&record.clone().into());
         assert_eq!(book.get(address).unwrap().record.as_deref() == Some(record), is_replacement_expected);
     }

@@ -10,7 +10,7 @@ use crate::wire::ids::PeerKey;
 use crate::wire::peering_message::{Introduction, IntroductionRequest, PeeringMessage};
 
 /// The dialable nodes come first.
-fn create_network(dialable_count: usize, undialable_count: usize) -> Network {
+pub(super) fn create_network(dialable_count: usize, undialable_count: usize) -> Network {
     let mut network = Network::default();
     for index in 0..dialable_count + undialable_count {
         network.add_node(&[0]);
@@ -19,12 +19,12 @@ fn create_network(dialable_count: usize, undialable_count: usize) -> Network {
     network
 }
 
-fn list_introduced(network: &Network, index: usize) -> Vec<PeerInfo> {
+pub(super) fn list_introduced(network: &Network, index: usize) -> Vec<PeerInfo> {
     network.nodes[index].peers.values().filter(|peer| peer.is_introduced).cloned().collect()
 }
 
 /// Delivers `message` to node `index` on each of its connections that `is_sender` selects.
-fn inject_message(
+pub(super) fn inject_message(
     network: &mut Network,
     index: usize,
     is_sender: impl Fn(&PeerInfo) -> bool,
@@ -75,7 +75,7 @@ fn undialable_nodes_dial_a_seeker_which_counts_only_once_they_draw_it() {
     network.nodes[seeker].peering.set_demand(Demand {
         outbound_count: 60,
         introduced_count: 20,
-        is_short: false,
+        ..Demand::default()
     });
     network.run_for_s(30);
     let (peers, key) = (list_introduced(&network, seeker), network.nodes[seeker].peering.key);

@@ -4,3 +4,4 @@ mod discovery;
 mod introductions;
 mod network;
 mod reachability;
+mod standing;

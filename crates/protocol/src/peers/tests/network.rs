@@ -146,6 +146,8 @@ impl Network {
 
     pub(super) fn run_for_s(&mut self, duration_s: u64) {
         self.run_until(Duration::from_secs(duration_s), |_| false);
+        let book = &self.nodes[self.nodes.len() - 1].peering.book;
+        assert_eq!(*book.get_tally(), book.compute_tally());
     }
 
     /// Returns the virtual time that passed until `is_done` held, or `None` at the timeout.

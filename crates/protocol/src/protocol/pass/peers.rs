@@ -10,7 +10,14 @@ impl Protocol {
         let is_discovery_limited =
             need == PeerNeed::Following && self.manifests.join.is_discovery_limited(&self.node);
         self.peering.set_discovery_limited(self.node.now, is_discovery_limited);
-        self.demand.poll(&self.node, &mut self.peering, &self.fetcher, &mut self.actions, need);
+        self.demand.poll(
+            &self.node,
+            &mut self.peering,
+            &self.fetcher,
+            &mut self.actions,
+            need,
+            self.load.get_load(),
+        );
     }
 
     fn get_peer_need(&self) -> PeerNeed {

@@ -1,0 +1,210 @@
+//! Standing requests, by which idle undialable holders find joiners. See `journal/standing-requests.md`.
+//!
+//! A joiner leaves a request at its introducers, and a holder with a spare uplink leaves an offer at its own. An introducer
+//! matches the two once, and each side renews while it needs more. So a holder gets joiners until its uplink is full.
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::SliceRandom;
+
+use super::introductions::can_pair;
+use super::{Peering, send_message};
+use crate::wire::event::Actions;
+use crate::wire::ids::{ConnectionId, PeerKey};
+use crate::wire::peering_message::{
+    Introduction, MAX_KNOWN_KEY_COUNT, PeeringMessage, STANDING_REQUESTS_CAPABILITY, StandingRequest,
+};
+
+/// The offers of one holder. All may be matched at once, so it leaves as many sockets free.
+pub(super) const MAX_OFFER_COUNT: usize = 6;
+/// Each may be matched at once, so this bounds the rate of a joiner's attempts.
+const MAX_REQUESTS_PER_ROUND: usize = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Side {
+    Joiner,
+    Holder,
+}
+
+/// The requests and offers on one connection, in both directions.
+#[derive(Debug, Default)]
+pub(super) struct StandingState {
+    /// The side for which this node awaits a match.
+    awaited_side: Option<Side>,
+    /// The peer's standing request or offer.
+    waiting: Option<WaitingRequest>,
+}
+
+#[derive(Debug)]
+struct WaitingRequest {
+    side: Side,
+    /// What the partner gets.
+    introduction: Introduction,
+    /// Ascending.
+    known_keys: Vec<[u8; 2]>,
+}
+
+impl WaitingRequest {
+    fn matches(&self, other: &Self) -> bool {
+        let knows = |left: &Self, right: &Self| {
+            left.known_keys.binary_search(&get_prefix(right.introduction.key)).is_ok()
+        };
+        self.side != other.side
+            && can_pair(&self.introduction, &other.introduction)
+            && !knows(self, other)
+            && !knows(other, self)
+    }
+}
+
+impl Side {
+    fn create_request(self, request: Option<StandingRequest>) -> PeeringMessage {
+        match self {
+            Self::Joiner => PeeringMessage::StandingRequest(request),
+            Self::Holder => PeeringMessage::UplinkOffer(request),
+        }
+    }
+
+    fn create_match(self, partner: Introduction) -> PeeringMessage {
+        match self {
+            Self::Joiner => PeeringMessage::UplinkIntroduction(Box::new(partner)),
+            Self::Holder => PeeringMessage::JoinerIntroduction(Box::new(partner)),
+        }
+    }
+}
+
+fn get_prefix(PeerKey(key): PeerKey) -> [u8; 2] {
+    [key[0], key[1]]
+}
+
+impl Peering {
+    /// Withdraws the requests or offers that the node no longer needs, and replaces those that were matched.
+    pub(super) fn renew_standing_requests(
+        &mut self,
+        now: Duration,
+        port: u16,
+        is_dialable: bool,
+        actions: &mut Actions,
+    ) {
+        let free_count = self.count_free_introduced_slots(now);
+        let side = if self.demand.is_joiner {
+            (self.count_missing_introduced_peers(now) > 0).then_some(Side::Joiner)
+        } else {
+            (self.demand.has_spare_uplink && !is_dialable).then_some(Side::Holder)
+        };
+        let (mut awaited_count, mut candidates) = (0, Vec::new());
+        for (id, connection) in self.connections.iter_mut() {
+            match connection
+                .standing
+                .awaited_side
+                .take_if(|awaited| Some(*awaited) != side || free_count == 0)
+            {
+                Some(awaited) => send_message(actions, id, awaited.create_request(None)),
+                None if connection.standing.awaited_side.is_some() => awaited_count += 1,
+                // False requests raise the backoff of honest introducers, and must not hide a holder from a stampede.
+                None if connection.info.is_outbound
+                    && connection.capabilities & STANDING_REQUESTS_CAPABILITY != 0
+                    && (now >= connection.introductions.backoff.get_next_request_time()
+                        || side == Some(Side::Holder) && self.demand.are_peers_loaded) =>
+                {
+                    candidates.push(id)
+                }
+                None => {}
+            }
+        }
+        let renewal_count = match side {
+            None => 0,
+            // Most requests wait while uplinks are scarce, so they reserve no slot.
+            Some(Side::Joiner) => {
+                MAX_REQUESTS_PER_ROUND.min(free_count).min(self.count_missing_introduced_peers(now))
+            }
+            Some(Side::Holder) => {
+                let offer_count =
+                    MAX_OFFER_COUNT.min(free_count).min(self.introductions.count_allowed_attempts(now));
+                offer_count.saturating_sub(awaited_count)
+            }
+        };
+        let Some(side) = side.filter(|_| renewal_count > 0 && !candidates.is_empty()) else { return };
+        let message = side.create_request(Some(StandingRequest {
+            port,
+            is_dialable,
+            known_keys: self.list_known_keys(side),
+        }));
+        candidates.shuffle(&mut self.random);
+        for id in candidates.into_iter().take(renewal_count) {
+            self.connections.get_mut(id).expect("the connection is open").standing.awaited_side = Some(side);
+            send_message(actions, id, message.clone());
+        }
+    }
+
+    fn list_known_keys(&self, side: Side) -> Vec<[u8; 2]> {
+        // No peer that a joiner has dialed makes an offer.
+        let connections =
+            self.connections.iter().filter(|(_, peer)| side == Side::Holder || !peer.info.is_outbound);
+        let keys = connections.map(|(_, connection)| connection.info.key);
+        let mut prefixes =
+            Vec::from_iter(keys.chain(self.introductions.iter_attempted_keys()).map(get_prefix));
+        prefixes.sort_unstable();
+        prefixes.dedup();
+        prefixes.truncate(MAX_KNOWN_KEY_COUNT);
+        prefixes
+    }
+
+    /// Makes at most one attempt, and only for a request or an offer of this node.
+    pub(super) fn handle_match(
+        &mut self,
+        now: Duration,
+        id: ConnectionId,
+        side: Side,
+        partner: Introduction,
+        actions: &mut Actions,
+    ) {
+        let Some(connection) = self.connections.get_mut(id) else { return };
+        if connection.standing.awaited_side.take_if(|awaited| *awaited == side).is_some() {
+            connection.introductions.backoff.record_attempt(now);
+            self.introductions.needs_renewal = true;
+            if self.count_free_introduced_slots(now) > 0 {
+                self.start_attempt(now, id, partner, Some(side), actions);
+            }
+        }
+    }
+
+    /// Prefers the joiners that fetch history from this node, so that a false request costs its sender a download.
+    pub(super) fn handle_standing_request(
+        &mut self,
+        now: Duration,
+        id: ConnectionId,
+        side: Side,
+        request: Option<StandingRequest>,
+        actions: &mut Actions,
+    ) {
+        let request = request.and_then(|StandingRequest { port, is_dialable, known_keys }| {
+            let mut known_keys = Vec::from_iter(known_keys.iter().copied().take(MAX_KNOWN_KEY_COUNT));
+            known_keys.sort_unstable();
+            Some(WaitingRequest {
+                side,
+                introduction: self.describe_client(id, port, is_dialable)?,
+                known_keys,
+            })
+        });
+        let Some(connection) = self.connections.get_mut(id) else { return };
+        connection.standing.waiting = None;
+        // An honest peer renews at most once a second, which is the rate of the budget.
+        let budget = &mut connection.introductions.pairing_budget;
+        let Some(request) = request.filter(|_| budget.refill(now, 1) > 0) else { return };
+        budget.consume(1);
+        let partners = (self.connections.iter()).filter(|(_, peer)| {
+            peer.standing.waiting.as_ref().is_some_and(|waiting| waiting.matches(&request))
+        });
+        let partner_id = partners
+            .max_by_key(|(_, peer)| (now < peer.client_until, self.random.next_u32()))
+            .map(|peer| peer.0);
+        let partner = partner_id.and_then(|id| self.connections.get_mut(id)?.standing.waiting.take());
+        if let Some((partner_id, partner)) = partner_id.zip(partner) {
+            send_message(actions, id, side.create_match(partner.introduction));
+            send_message(actions, partner_id, partner.side.create_match(request.introduction));
+        } else if let Some(connection) = self.connections.get_mut(id) {
+            connection.standing.waiting = Some(request);
+        }
+    }
+}

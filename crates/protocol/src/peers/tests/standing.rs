@@ -1,0 +1,138 @@
+//! Standing requests, a follower's sockets, and what liars can cause by them. No packet leaves the process.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use super::introductions::{create_network, inject_message, list_introduced};
+use super::network::{Network, create_address};
+use crate::peers::Demand;
+use crate::wire::ids::PeerKey;
+use crate::wire::peering_message::{Introduction, PeeringMessage, STANDING_REQUESTS_CAPABILITY};
+
+const INTRODUCER_COUNT: usize = 12;
+const HOLDER: Demand = Demand { has_spare_uplink: true, ..FOLLOWER };
+const JOINER: Demand = Demand { outbound_count: 400, introduced_count: 200, is_joiner: true, ..FOLLOWER };
+const FOLLOWER: Demand = Demand {
+    outbound_count: 0,
+    introduced_count: 0,
+    is_short: false,
+    is_joiner: false,
+    has_spare_uplink: false,
+    are_peers_loaded: false,
+};
+
+fn create_holders(holder_count: usize, get_demand: impl Fn(usize) -> Demand) -> Network {
+    let mut network = create_network(INTRODUCER_COUNT, holder_count);
+    (INTRODUCER_COUNT..network.nodes.len())
+        .for_each(|index| network.nodes[index].peering.set_demand(get_demand(index)));
+    network.run_for_s(70);
+    network
+}
+
+fn add_joiner(network: &mut Network, is_dialable: bool) -> usize {
+    let index = network.add_node(&[0]);
+    network.nodes[index].accepts_inbound = is_dialable;
+    network.nodes[index].peering.set_demand(JOINER);
+    index
+}
+
+/// Rewrites the ordinary requests of node `index`, so that only its standing requests find peers.
+fn suppress_ordinary_requests(network: &mut Network, index: usize) {
+    network.nodes[index].rewrite = Some(Box::new(|message| {
+        if matches!(message, PeeringMessage::RequestIntroduction(_)) {
+            *message = PeeringMessage::Pong;
+        }
+    }));
+}
+
+#[test]
+fn only_holders_with_a_spare_uplink_find_a_joiner() {
+    for is_dialable in [false, true] {
+        let mut network = create_holders(160, |index| if index % 2 == 0 { HOLDER } else { FOLLOWER });
+        let joiner = add_joiner(&mut network, is_dialable);
+        suppress_ordinary_requests(&mut network, joiner);
+        network.run_for_s(14);
+        let peers = list_introduced(&network, joiner);
+        assert!(peers.iter().all(|peer| peer.slice % 2 == 0));
+        // Of 80. An offer waits at half of the introducers, and each of those makes one match a second.
+        assert!(peers.len() >= 76, "{}", peers.len());
+    }
+}
+
+#[test]
+fn joiner_withdraws_its_requests_once_it_has_enough_holders() {
+    let mut network = create_holders(100, |_| HOLDER);
+    let joiner = add_joiner(&mut network, false);
+    network.nodes[joiner].peering.set_demand(Demand { introduced_count: 30, ..JOINER });
+    suppress_ordinary_requests(&mut network, joiner);
+    network.run_for_s(30);
+    assert_eq!(network.nodes[joiner].attempts.len(), 30);
+}
+
+#[test]
+fn holder_takes_joiners_until_it_is_full_and_stays_within_64_sockets() {
+    let mut network = create_holders(40, |_| FOLLOWER);
+    let (holder, joiners) =
+        (INTRODUCER_COUNT, Vec::from_iter((0..80).map(|_| add_joiner(&mut network, false))));
+    joiners.iter().for_each(|&joiner| suppress_ordinary_requests(&mut network, joiner));
+    network.nodes[holder].peering.set_demand(HOLDER);
+    let mut client_count = 0;
+    for _ in 0..200 {
+        network.run_until(Duration::from_millis(100), |_| false);
+        let node = &mut network.nodes[holder];
+        let clients = node.peers.iter().filter(|(_, peer)| peer.slice as usize >= joiners[0]);
+        client_count = clients.map(|(&id, _)| node.peering.note_client(id)).count();
+        let socket_count = node.peering.connections.iter().count()
+            + node.peering.dialer.pending.len()
+            + node.peering.introductions.count_pending_attempts(network.time);
+        assert!(socket_count <= 64, "{socket_count}");
+    }
+    assert!(client_count >= 30, "{client_count}");
+}
+
+#[test]
+fn peer_without_the_capability_gets_no_request_and_no_offer() {
+    let (mut network, message_count) = (create_network(4, 2), Rc::new(Cell::new(0)));
+    for node in &mut network.nodes {
+        let count = message_count.clone();
+        node.rewrite = Some(Box::new(move |message| match message {
+            PeeringMessage::Hello(hello) => hello.capabilities &= !STANDING_REQUESTS_CAPABILITY,
+            PeeringMessage::StandingRequest(_) | PeeringMessage::UplinkOffer(_) => count.set(count.get() + 1),
+            _ => {}
+        }));
+    }
+    network.nodes[4].peering.set_demand(HOLDER);
+    network.nodes[5].peering.set_demand(JOINER);
+    network.run_for_s(60);
+    assert_eq!((message_count.get(), list_introduced(&network, 5).len()), (0, 1));
+}
+
+/// Every peer of the last node names a new false partner each second. Returns the number of that node's attempts.
+fn flood_with_matches(introducer_count: usize, demand: Demand) -> usize {
+    let (mut network, mut addresses) =
+        (create_network(introducer_count, 1), (1000..60_000).map(create_address));
+    network.nodes[introducer_count].peering.set_demand(demand);
+    for _ in 0..600 {
+        network.run_for_s(1);
+        for create_message in [PeeringMessage::JoinerIntroduction, PeeringMessage::UplinkIntroduction] {
+            let mut forge_match = || {
+                let address = addresses.next().unwrap();
+                create_message(Box::new(Introduction { key: PeerKey([7; 32]), address, is_dialable: true }))
+            };
+            inject_message(&mut network, introducer_count, |_| true, &mut forge_match);
+        }
+    }
+    network.nodes[introducer_count].attempts.len()
+}
+
+#[test]
+fn lying_introducer_causes_no_more_attempts_than_by_ordinary_requests() {
+    assert_eq!(flood_with_matches(1, FOLLOWER), 0);
+    for demand in [HOLDER, JOINER] {
+        let attempt_count = flood_with_matches(1, demand);
+        assert!((1..=18).contains(&attempt_count), "{demand:?}: {attempt_count}");
+    }
+    let attempt_count = flood_with_matches(10, Demand { are_peers_loaded: true, ..HOLDER });
+    assert!((128..=128 + 60).contains(&attempt_count), "{attempt_count}");
+}
