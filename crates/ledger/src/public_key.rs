@@ -4,6 +4,7 @@
 //! replace the 253 doublings. Batch verification would be as fast, but accepts signatures that released nodes refuse.
 //! `journal/signatures.md` has the measurements.
 
+use std::hint::black_box;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{LazyLock, OnceLock};
 
@@ -16,6 +17,7 @@ use sha2::{Digest, Sha512};
 const USES_BEFORE_TABLE: usize = 16;
 /// The tables of a process, 40 KiB each.
 const MAX_TABLE_COUNT: usize = 192;
+const ROW_COUNT: usize = 32;
 
 static TABLE_COUNT: AtomicUsize = AtomicUsize::new(0);
 /// 640 KiB, for digits of 8 bits.
@@ -35,16 +37,21 @@ impl<const MAX_DIGIT: usize> Table<MAX_DIGIT> {
             })
         };
         let points = std::iter::successors(Some(point), |point| Some(shift_point(*point, 8)));
-        Self(points.take(32).map(build_row).collect())
+        Self(points.take(ROW_COUNT).map(build_row).collect())
     }
 
     /// Adds the point times the sum of `digits[i] × 256^i` to `sum`.
-    fn add_multiple(&self, sum: &mut EdwardsPoint, digits: impl Iterator<Item = i16>) {
-        for (row, digit) in self.0.iter().zip(digits) {
+    fn add_multiple(&self, sum: &mut EdwardsPoint, mut digits: impl Iterator<Item = i16>) {
+        let digits: [i16; ROW_COUNT] = std::array::from_fn(|_| digits.next().expect("each row has a digit"));
+        // The tables of a validator set exceed the cache. Copying the terms first overlaps their misses.
+        let terms: [_; ROW_COUNT] = black_box(std::array::from_fn(|index| {
+            self.0[index][usize::from(digits[index].unsigned_abs()).saturating_sub(1)]
+        }));
+        for (term, digit) in terms.iter().zip(digits) {
             match digit {
                 0 => {}
-                1.. => *sum += &row[digit as usize - 1],
-                _ => *sum -= &row[-digit as usize - 1],
+                1.. => *sum += term,
+                _ => *sum -= term,
             }
         }
     }
