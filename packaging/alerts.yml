@@ -60,6 +60,12 @@ groups:
             Peers cannot dial {{ $labels.instance }}, so its slice does not count as saved. Forward the port,
             or set --advertise.
 
+      - alert: CisternUploadPaused
+        expr: cistern_upload_paused == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is at its monthly upload limit, so its slice does not count as saved."
+
       - alert: CisternNoPeers
         expr: cistern_connected_peers == 0
         for: 10m

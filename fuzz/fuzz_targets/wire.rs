@@ -26,6 +26,7 @@ fn create_protocol(now: Now) -> Protocol {
         sync_heights: 0..u64::MAX,
         has_seeds: false,
         is_full_rebuild: false,
+        role: Default::default(),
         trusts_clock: false,
         certificate_schedule: None,
         join: Default::default(),

@@ -30,7 +30,6 @@ use cistern_node::{ForkError, NodeError, NodeHooks};
 use cistern_store::StoreError;
 use clap::{ArgAction, ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
 
-use crate::client::ClientOptions;
 use crate::commands::{
     clear_fork, coverage, drain, import, init, node, rebuild, sign, status, verify, verify_proof,
 };
@@ -59,16 +58,8 @@ enum Command {
     Rebuild(rebuild::RebuildOptions),
     /// Verify block streams and keep a slice of them; resumable
     Import(import::ImportOptions),
-    /// Write one verified record to standard output
-    Get {
-        /// The block's height
-        height: u64,
-        /// Write the record as a proof, which `cistern verify-proof` checks
-        #[arg(long)]
-        proof: bool,
-        #[command(flatten)]
-        client: ClientOptions,
-    },
+    /// Write one verified record to standard output, from a running node or, with --genesis and --peer, from the network
+    Get(commands::get::GetOptions),
     /// Show the state of a running node
     Status(status::StatusOptions),
     /// List the connected peers of a running node
@@ -178,10 +169,7 @@ fn run_command(matches: &ArgMatches, hooks: NodeHooks) -> Result<()> {
             rebuild::run_rebuild(options, hooks, &progress_bars)
         }
         Command::Import(options) => import::run_import(options, &progress_bars),
-        Command::Get { height, proof, client } => {
-            let suffix = if proof { "/proof" } else { "" };
-            commands::write_output(&client.fetch_block(&format!("/v1/blocks/{height}{suffix}"))?)
-        }
+        Command::Get(options) => commands::get::get_block(options, hooks),
         Command::Status(options) => status::show_status(&options),
         Command::Peers(options) => commands::peers::show_peers(&options),
         Command::Census(options) => commands::census::run_census(options),

@@ -9,11 +9,12 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use cistern_ledger::Genesis;
 use cistern_node::api::{ApiConfig, DEFAULT_MAX_REQUEST_BYTES};
-use cistern_node::{ManifestSigner, NodeConfig, OutputConfig, OutputTarget};
+use cistern_node::{ManifestSigner, NodeConfig, OutputConfig, OutputTarget, Role};
 use cistern_protocol::coverage::CoverageConfig;
 use cistern_protocol::peers::Scope;
 use clap::{ArgMatches, FromArgMatches};
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use serde::de::value::{self, StrDeserializer};
 
 use crate::UsageError;
@@ -55,6 +56,11 @@ pub(crate) struct NodeOptions {
     /// Where the node keeps its data; created if missing [required]
     #[arg(long, value_name = "DIRECTORY", value_parser = create_path_parser())]
     data_dir: Option<PathBuf>,
+
+    /// What to keep. `storage` copies each new slice instead of following the blocks. `reader` fetches only what it
+    /// reads or outputs [default: full]
+    #[arg(long, value_name = "full|storage|reader", value_parser = parse_name::<Role>)]
+    pub(crate) role: Option<Role>,
 
     /// The slice to keep [default: the stored one, or else a random one]
     #[arg(long, value_name = "ID")]
@@ -124,7 +130,7 @@ pub(crate) struct NodeOptions {
 
     /// An address scope that may be dialed: loopback, private or public; repeatable. The scopes of --peer,
     /// --listen and --advertise are always allowed
-    #[arg(long = "allow-scope", value_name = "SCOPE", value_parser = parse_scope, help_heading = "Peers")]
+    #[arg(long = "allow-scope", value_name = "SCOPE", value_parser = parse_name::<Scope>, help_heading = "Peers")]
     #[serde(alias = "allow_scope")]
     allow_scopes: Vec<Scope>,
 
@@ -177,6 +183,14 @@ pub(crate) struct NodeOptions {
     /// The bound on the upload rate, such as `20Mbit/s` or `2.5MB/s` [default: none]
     #[arg(long, value_name = "RATE", help_heading = "Limits")]
     upload_limit: Option<Rate>,
+
+    /// The bound on the uploads of any 31 days. Near it, the node serves nothing and counts as no holder [default: none]
+    #[arg(long, value_name = "SIZE", help_heading = "Limits")]
+    monthly_upload_limit: Option<Size>,
+
+    /// The disk space, beyond the 1.5%, for old blocks that reads have fetched [default: none]
+    #[arg(long, value_name = "SIZE", help_heading = "Limits")]
+    cache_limit: Option<Size>,
 
     /// The bound on the download rate [default: none]
     #[arg(long, value_name = "RATE", help_heading = "Limits")]
@@ -263,6 +277,9 @@ impl NodeOptions {
             listen: self.listen.unwrap_or(defaults.listen),
             advertise: self.advertise,
             seeds: self.peers.clone(),
+            role: self.role.unwrap_or_default(),
+            monthly_upload_limit_bytes: self.monthly_upload_limit.map(|size| size.byte_count),
+            cache_limit_bytes: self.cache_limit.map_or(0, |size| size.byte_count),
             slice_id: self.slice_id,
             memory_limit_bytes: self.memory_limit.map_or(defaults.memory_limit_bytes, |size| size.byte_count),
             upload_limit: self.upload_limit.map(|rate| rate.bytes_per_s),
@@ -305,7 +322,30 @@ impl NodeOptions {
     pub(crate) fn create_client_config(self, directory: &Path) -> Result<NodeConfig> {
         let data_dir = Some(directory.to_owned());
         let listen = self.listen.map(|address| SocketAddr::new(address.ip(), 0));
-        Self { data_dir, listen, output: None, from_height: None, ..self }.create_node_config()
+        let Self {
+            genesis, peers, allow_scopes, max_peers_per_subnet, max_connections, memory_limit, ..
+        } = self;
+        let network = Self {
+            genesis,
+            peers,
+            allow_scopes,
+            max_peers_per_subnet,
+            max_connections,
+            memory_limit,
+            ..Self::default()
+        };
+        let Self {
+            min_saved_slices, max_holders_per_subnet, allow_missing_certificates, trust_clock, ..
+        } = self;
+        let rules = Self {
+            min_saved_slices,
+            max_holders_per_subnet,
+            allow_missing_certificates,
+            trust_clock,
+            ..network
+        };
+        let Self { upload_limit, download_limit, .. } = self;
+        Self { data_dir, listen, upload_limit, download_limit, ..rules }.create_node_config()
     }
 
     /// Replaces the seeds by `peers`, unless that is empty. `subject` names what needs any.
@@ -389,6 +429,10 @@ pub(crate) struct NetworkSelection {
 }
 
 impl NetworkSelection {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.config.is_none() && self.genesis.is_none() && self.peers.is_empty()
+    }
+
     /// Returns the settings of `--config`, overridden by the other flags.
     pub(crate) fn load_options(self) -> Result<NodeOptions> {
         let Self { config, genesis, peers } = self;
@@ -403,8 +447,9 @@ pub(crate) fn is_standard_stream(path: &Path) -> bool {
     path == Path::new("-")
 }
 
-fn parse_scope(text: &str) -> Result<Scope, value::Error> {
-    Scope::deserialize(StrDeserializer::new(text))
+/// Parses a variant by the name that the configuration file gives it.
+fn parse_name<Value: DeserializeOwned>(text: &str) -> Result<Value, value::Error> {
+    Value::deserialize(StrDeserializer::new(text))
 }
 
 fn require_path<'a>(path: &'a Option<PathBuf>, flag: &str) -> Result<&'a Path, UsageError> {

@@ -27,6 +27,11 @@ pub(crate) struct NodeRunner {
 }
 
 impl NodeRunner {
+    /// For a command that uses its node only through the handle. Its API takes a free port on loopback.
+    pub(crate) fn new_client(config: NodeConfig, hooks: NodeHooks) -> Self {
+        Self { config, hooks, api_address: Some(EPHEMERAL_API_ADDRESS), api_config: ApiConfig::default() }
+    }
+
     /// Runs the node until `task` completes, and returns its result once the node's data is synced. Returns
     /// `None` if SIGINT or SIGTERM came first.
     pub(crate) fn run_until<T>(self, task: impl AsyncFnOnce(NodeHandle) -> Result<T>) -> Result<Option<T>> {

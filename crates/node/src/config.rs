@@ -12,7 +12,7 @@ use cistern_protocol::coverage::CoverageConfig;
 pub use cistern_protocol::memory::{DEFAULT_MEMORY_LIMIT_BYTES, MIN_MEMORY_LIMIT_BYTES};
 use cistern_protocol::memory::{MemoryBudget, PayloadLimits, compute_min_memory_limit};
 use cistern_protocol::peers::{PeeringConfig, Release, Scope};
-use cistern_protocol::{Config, JoinConfig};
+use cistern_protocol::{Config, JoinConfig, Role};
 
 use crate::error::NodeError;
 use crate::machine_memory::MachineMemory;
@@ -47,12 +47,20 @@ pub struct NodeConfig {
     pub maps_port: bool,
     /// The first peers to dial, each as `host:port` with an IPv4 address, an IPv6 address or a DNS name.
     pub seeds: Vec<String>,
+    /// What the node downloads and keeps. The default is [`Role::Full`], since only those nodes relay blocks.
+    pub role: Role,
     /// The slice to keep. The default is the stored one, or else a random one.
     pub slice_id: Option<SliceId>,
     /// The bound on the process's resident memory and its socket buffers. The default follows [`MachineMemory`].
     pub memory_limit_bytes: u64,
     /// The bound on bytes written to peer sockets per second. The default is no bound.
     pub upload_limit: Option<NonZeroU64>,
+    /// The bound on bytes written to peer sockets in any 31 days. Near it the node serves nothing, and counts as no holder.
+    /// The default is no bound.
+    pub monthly_upload_limit_bytes: Option<u64>,
+    /// The disk space for blocks that reads have fetched, so that a repeated read downloads nothing. It is 0 because it is
+    /// beyond the 1.5%. Set it where clients read the same old blocks often (`journal/roles.md`).
+    pub cache_limit_bytes: u64,
     /// The bound on bytes read from peer sockets per second. The default is no bound.
     pub download_limit: Option<NonZeroU64>,
     /// How many holders in one subnet count toward `min_saved_slices`.
@@ -110,9 +118,12 @@ impl NodeConfig {
             advertise: None,
             maps_port: false,
             seeds: Vec::new(),
+            role: Role::Full,
             slice_id: None,
             memory_limit_bytes: MachineMemory::read().compute_node_limit(min_limit_bytes),
             upload_limit: None,
+            monthly_upload_limit_bytes: None,
+            cache_limit_bytes: 0,
             download_limit: None,
             max_holders_per_subnet: DEFAULT_MAX_HOLDERS_PER_SUBNET,
             max_peers_per_subnet: None,
@@ -162,6 +173,18 @@ impl NodeConfig {
             format!("slice id {slice_id} is not below the slice_count of {slice_count}")
         } else if self.requires_slice_copy && (self.is_full_rebuild || self.output.is_some()) {
             "--join slice excludes a full rebuild and --output, which need every body".to_owned()
+        } else if self.role == Role::Storage && self.output.is_some() {
+            "--role storage excludes --output, which needs every new block; use --role full or reader"
+                .to_owned()
+        } else if self.role != Role::Full
+            && !(self.archive_paths.is_empty() && self.manifest_signers.is_empty())
+        {
+            "--archive and the signing of manifests need --role full".to_owned()
+        } else if self.role == Role::Reader
+            && (self.is_dry_run || self.is_full_rebuild && self.output.is_none())
+        {
+            "--role reader joins no slice, so it excludes --dry-run, and a rebuild without --output"
+                .to_owned()
         } else if let Some(seed) = self.seeds.iter().find(|seed| !is_valid_seed(seed)) {
             format!("the peer address {seed:?} is not of the form host:port or [IPv6 address]:port")
         } else if let Some(address) =
@@ -259,6 +282,7 @@ impl NodeConfig {
                 ..budget.payload_limits
             },
             max_holders_per_subnet: self.max_holders_per_subnet,
+            role: self.role,
             sync_heights: self.get_sync_heights(),
             coverage: self.coverage,
             has_seeds: !self.seeds.is_empty(),

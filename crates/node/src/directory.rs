@@ -15,8 +15,44 @@ use crate::fork::{self, ForkError};
 /// The slice id that the operator has assigned, as a little-endian `u32`.
 const ASSIGNED_SLICE_ID_BLOB: &str = "assigned-slice-id";
 
+/// It has content while only a reader has stored bodies in the directory.
+const READER_BLOB: &str = "reader";
+
 /// Opens a directory that is not halted, and records `slice_id` for the starts that lack it.
 pub(crate) fn open_directory<E: From<StoreError> + From<ForkError>>(
+    path: &Path,
+    genesis: &Genesis,
+    slice_id: Option<SliceId>,
+) -> Result<Store, E> {
+    let store = open_store::<E>(path, genesis, slice_id)?;
+    // A mark that is unreadable now may be readable at a reader's next start.
+    if has_reader_mark(&store) || store.read_blob(READER_BLOB).is_err() {
+        store.write_blob(READER_BLOB, &[])?;
+    }
+    Ok(store)
+}
+
+/// Like [`open_directory`], for a reader. It deletes bodies without a proof, so it refuses a directory with any that it
+/// has not fetched itself.
+pub(crate) fn open_reader_directory(path: &Path, genesis: &Genesis) -> Result<Store, NodeError> {
+    let store = open_store::<NodeError>(path, genesis, None)?;
+    if !has_reader_mark(&store) {
+        if store.has_slice_files() || !store.get_raw_heights().is_empty() || store.find_fault().is_some() {
+            return Err(NodeError::InvalidConfig(format!(
+                "{} holds a slice or blocks that the network may depend on; give a reader a new data directory",
+                path.display()
+            )));
+        }
+        store.write_blob(READER_BLOB, &[1])?;
+    }
+    Ok(store)
+}
+
+fn has_reader_mark(store: &Store) -> bool {
+    store.read_blob(READER_BLOB).is_ok_and(|bytes| bytes.is_some_and(|bytes| !bytes.is_empty()))
+}
+
+fn open_store<E: From<StoreError> + From<ForkError>>(
     path: &Path,
     genesis: &Genesis,
     slice_id: Option<SliceId>,

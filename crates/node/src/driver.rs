@@ -24,6 +24,7 @@ use crate::manifests::ManifestProgress;
 use crate::seeds::resolve_seeds;
 use crate::stream_request::{MAX_READ_COUNT, StreamError, StreamRequest, check_readable};
 use crate::transport::Transport;
+use crate::upload_meter::UploadMeter;
 
 /// Unused pool memory is released after an interval in which the sockets carried few bytes. At that rate the
 /// page faults of reusing it cost under 0.1% of a core.
@@ -56,6 +57,7 @@ pub(crate) struct Components {
     pub(crate) store: Arc<Store>,
     pub(crate) pool: BufferPool,
     pub(crate) seeds: Vec<String>,
+    pub(crate) upload_meter: Option<UploadMeter>,
     pub(crate) clock_offset_ms: i64,
     pub(crate) max_stream_count: usize,
     /// See [`NodeConfig::is_temporary`](crate::NodeConfig::is_temporary).
@@ -135,6 +137,7 @@ impl Driver {
         if let Some(job) = self.node.protocol.take_unsaved_address_book() {
             self.node.executor.run_job(job);
         }
+        self.node.upload_meter.iter_mut().for_each(|meter| meter.save_counts(&self.node.executor));
         let Components { transport, executor, commands, store, mut reports, is_temporary, .. } = self.node;
         // Waiting handles and streams learn of the stop now, and not after the disk is synced.
         drop((commands, self.streams));
@@ -217,6 +220,7 @@ impl Driver {
             let max_error_ms = read_max_clock_error_ms(self.node.clock_offset_ms);
             batch.events.extend(max_error_ms.map(|max_error_ms| Event::ClockSynchronized { max_error_ms }));
         }
+        self.count_uploads();
         for event in batch.events {
             self.node.protocol.handle_event(self.now, event);
         }
@@ -377,6 +381,9 @@ impl Driver {
             stored_bytes: self.node.store.get_stored_bytes(),
             downloaded_bytes: counters.get_downloaded_bytes(),
             uploaded_bytes: counters.get_uploaded_bytes(),
+            monthly_uploaded_bytes: self.node.upload_meter.as_ref().map(|meter| meter.monthly_bytes),
+            monthly_upload_limit_bytes: self.node.upload_meter.as_ref().map(|meter| meter.limit_bytes),
+            cached_bytes: self.node.handle.read_cache.as_ref().map_or(0, |cache| cache.count_bytes()),
             listen_address: self.node.handle.get_listen_address(),
             first_height: 0,
             validators: self
@@ -418,6 +425,23 @@ impl Driver {
             _ = open.result.send(result);
             self.node.executor.remove_stream(stream);
             self.node.protocol.handle_event(self.now, Event::StreamClosed(stream));
+        }
+    }
+
+    fn count_uploads(&mut self) {
+        let Some(meter) = &mut self.node.upload_meter else { return };
+        let uploaded_bytes = self.node.transport.get_counters().get_uploaded_bytes();
+        if let Some(is_at_limit) = meter.update(self.now.unix_ms, uploaded_bytes) {
+            let state = if is_at_limit { "serves nothing, and counts as no holder" } else { "serves again" };
+            tracing::warn!(
+                meter.monthly_bytes,
+                meter.limit_bytes,
+                "by --monthly-upload-limit, the node {state}"
+            );
+            self.node.protocol.set_at_upload_limit(is_at_limit);
+        }
+        if meter.is_save_due() {
+            meter.save_counts(&self.node.executor);
         }
     }
 

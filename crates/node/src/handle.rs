@@ -15,7 +15,7 @@ use bytes::Bytes;
 use cistern_ledger::{Genesis, Header, HeightOffset, Validator};
 use cistern_protocol::coverage::{CoverageReport, CoverageSnapshot};
 use cistern_protocol::peers::PeerSummary;
-use cistern_protocol::{DrainStatus, LocalError, Status, StreamId};
+use cistern_protocol::{DrainStatus, LocalError, Role, Status, StreamId};
 use cistern_store::{PendingCalls, Store};
 use serde::{Deserialize, Serialize};
 use tempfile::{SpooledData, SpooledTempFile};
@@ -28,6 +28,7 @@ use crate::handle::single_read::{ReadLimits, open_read};
 use crate::header_chain::HeaderChain;
 use crate::manifests::{ManifestProgress, ManifestSubmission, SubmitManifestError};
 use crate::output_config::OutputError;
+use crate::read_cache::ReadCache;
 use crate::stream_request::{BodyInfo, StreamError, StreamRequest};
 
 /// The state of a node at one instant.
@@ -45,6 +46,13 @@ pub struct NodeStatus {
     pub downloaded_bytes: u64,
     /// All bytes written to peer sockets since the node started.
     pub uploaded_bytes: u64,
+    /// The bytes that count toward `monthly_upload_limit_bytes`: those of today and the 31 days before.
+    pub monthly_uploaded_bytes: Option<u64>,
+    /// The limit, if one is set.
+    pub monthly_upload_limit_bytes: Option<u64>,
+    /// The size of the cache of reads, which `stored_bytes` omits.
+    #[serde(default)]
+    pub cached_bytes: u64,
     /// The address that the node listens on, with the actual port.
     pub listen_address: SocketAddr,
     /// The height of the first block: 0, and in the HTTP API the chain's own.
@@ -124,6 +132,8 @@ pub struct NodeHandle {
     pub(crate) data_directory: PathBuf,
     pub(crate) header_chain: HeaderChain,
     pub(crate) pending_calls: Arc<PendingCalls>,
+    pub(crate) role: Role,
+    pub(crate) read_cache: Option<Arc<ReadCache>>,
     pub(crate) memory_limit_bytes: u64,
     pub(crate) read_limits: Arc<ReadLimits>,
     /// Whether any status since the start was ready. The node has then caught up on a replaced or outdated disk.
@@ -205,6 +215,9 @@ impl NodeHandle {
     }
 
     pub(crate) async fn submit_source(&self, mut records: Box<dyn RecordSource>) -> Result<u64, SubmitError> {
+        if self.role == Role::Reader {
+            return Err(SubmitError::Reader);
+        }
         let request_bytes = records.seek(SeekFrom::End(0))?;
         records.rewind()?;
         let result = self.call_driver(|reply| Command::SubmitBlocks(records, reply)).await;

@@ -15,6 +15,8 @@
 //! | `hooks` | A test network's changes to a node |
 //! | `drain` | The calls that retire a node |
 //! | `handle` | The interface of a running node, and its block streams |
+//! | `upload_meter` | The uploads of the last month |
+//! | `read_cache` | Fetched blocks on disk |
 //! | `executor` | The protocol's jobs, on worker threads |
 //! | `archive` | Archive files that a node serves |
 //! | `import` | Reads and stores block streams |
@@ -67,15 +69,17 @@ mod output_config;
 mod pending_copies;
 mod pipe;
 mod port_mapping;
+mod read_cache;
 mod read_spool;
 mod seeds;
 mod signer;
 mod signing;
 mod stream_request;
 mod transport;
+mod upload_meter;
 mod worker;
 
-pub use cistern_protocol::DrainStatus;
+pub use cistern_protocol::{DrainStatus, Role};
 pub use config::{
     DEFAULT_MAX_HOLDERS_PER_SUBNET, DEFAULT_MEMORY_LIMIT_BYTES, MIN_MEMORY_LIMIT_BYTES, NodeConfig,
 };

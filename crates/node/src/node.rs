@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cistern_code::BufferPool;
-use cistern_protocol::{Event, Outcome, Protocol, StreamId};
+use cistern_protocol::{Event, Outcome, Protocol, Role, StreamId};
 use cistern_store::StoreError;
 use futures_util::future::OptionFuture;
 use tokio::sync::mpsc;
@@ -12,7 +12,7 @@ use tokio::task::{JoinHandle, coop, spawn_blocking};
 use crate::archive::Archive;
 use crate::clock::read_clocks;
 use crate::config::NodeConfig;
-use crate::directory::open_directory;
+use crate::directory::{open_directory, open_reader_directory};
 use crate::driver::{Components, Driver};
 use crate::error::NodeError;
 use crate::executor::{Executor, ExecutorOptions, load_stored_state, open_output, read_free_bytes};
@@ -21,8 +21,10 @@ use crate::handle::single_read::ReadLimits;
 use crate::hooks::NodeHooks;
 use crate::pending_copies::{add_pending_copy, copy_pending_blocks, has_pending_copy, run_pending_copies};
 use crate::port_mapping::maintain_mapping;
+use crate::read_cache::ReadCache;
 use crate::signer::SignerThread;
 use crate::transport::SocketLimits;
+use crate::upload_meter::UploadMeter;
 
 /// A running node. Dropping it stops the node without waiting.
 pub struct Node {
@@ -36,7 +38,8 @@ impl Node {
     pub async fn start(config: NodeConfig, hooks: NodeHooks) -> Result<Self, NodeError> {
         config.validate()?;
         let (on_start, signers) = (hooks.on_start.clone(), config.manifest_signers.clone());
-        let mapped_seeds = (config.maps_port && config.advertise.is_none()).then(|| config.seeds.clone());
+        let mapped_seeds = (config.maps_port && config.advertise.is_none() && config.role != Role::Reader)
+            .then(|| config.seeds.clone());
         let components = spawn_blocking(move || create_components(config, hooks)).await??;
         let handle = components.handle.clone();
         let archive = components.executor.get_archive().map(|archive| archive as _);
@@ -100,8 +103,10 @@ async fn run_node(components: Components, signer: Option<SignerThread>) -> Resul
 /// Blocks on the disk. The output is opened last, so a node that cannot start leaves it unchanged.
 fn create_components(mut config: NodeConfig, hooks: NodeHooks) -> Result<Components, NodeError> {
     let socket_limits = SocketLimits::acquire();
-    let store =
-        Arc::new(open_directory::<NodeError>(&config.data_directory, &config.genesis, config.slice_id)?);
+    let store = Arc::new(match config.role {
+        Role::Reader => open_reader_directory(&config.data_directory, &config.genesis)?,
+        _ => open_directory::<NodeError>(&config.data_directory, &config.genesis, config.slice_id)?,
+    });
     // If a copy fails again, this store knows the losses that a full disk could not record.
     copy_pending_blocks(&store, &config.genesis)?;
     let archive = Archive::open(&config, &store)?;
@@ -151,6 +156,9 @@ fn create_components(mut config: NodeConfig, hooks: NodeHooks) -> Result<Compone
     }
 
     let (max_stream_count, is_temporary) = (config.get_max_stream_count(), config.is_temporary);
+    let read_cache = ReadCache::open(&config, &store);
+    let upload_meter =
+        config.monthly_upload_limit_bytes.map(|limit_bytes| UploadMeter::load(&store, limit_bytes));
     let (command_sender, commands) = mpsc::unbounded_channel();
     let handle = NodeHandle {
         commands: command_sender,
@@ -159,6 +167,8 @@ fn create_components(mut config: NodeConfig, hooks: NodeHooks) -> Result<Compone
         data_directory: config.data_directory,
         header_chain: crate::header_chain::HeaderChain(Arc::downgrade(&store)),
         pending_calls: store.get_pending_calls().clone(),
+        role: config.role,
+        read_cache,
         memory_limit_bytes: config.memory_limit_bytes,
         read_limits: Arc::new(ReadLimits::new(config.memory_limit_bytes)),
         has_been_ready: Arc::default(),
@@ -175,6 +185,7 @@ fn create_components(mut config: NodeConfig, hooks: NodeHooks) -> Result<Compone
         store,
         pool,
         seeds,
+        upload_meter,
         clock_offset_ms,
         max_stream_count,
         is_temporary,

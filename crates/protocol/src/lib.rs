@@ -44,7 +44,7 @@ pub use protocol::{Protocol, WorkCounts};
 pub use saved_rule::{Holder, Response, SavedProof, SavedRule, Tally, Verdict, count_required_slices};
 pub use serve::passes::{Pass, PassSchedule};
 pub use state::certificates::CertificateStatus;
-pub use state::config::{Config, JoinConfig, StoredState};
+pub use state::config::{Config, JoinConfig, Role, StoredState};
 pub use state::repair_lists::encode_repair_list;
 pub use sync::raw_budget::{MAX_RETAINED_EPOCH_COUNT, RESERVED_EPOCH_COUNT};
 pub use wire::certificate_job::{

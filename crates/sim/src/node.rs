@@ -347,6 +347,7 @@ impl Node {
             peering,
             sync_heights: 0..u64::MAX,
             has_seeds,
+            role: plan.group.role,
             trusts_clock: plan.group.trust_clock,
             is_full_rebuild: plan.is_rebuilding(),
             certificate_schedule: Some(world.chain.schedule.clone()),

@@ -35,7 +35,7 @@ impl Producer {
         // A joiner gets no block from the ledger before it is ready, since that would bypass what is measured.
         let can_receive_blocks = |node: &&mut Node| {
             let group = &world.plans[node.index].group;
-            node.is_up() && group.is_honest() && (!group.is_joiner() || node.observer.ready_state.is_some())
+            node.is_up() && group.takes_posts() && (!group.is_joiner() || node.observer.ready_state.is_some())
         };
         for next_height in self.next_heights.iter_mut().filter(|height| **height < block_count) {
             let Some(node) = nodes.iter_mut().filter(can_receive_blocks).choose(&mut self.rng) else {

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use cistern_ledger::HeightOffset;
 use cistern_node::census::{Census, CensusConfig, take_census};
 
 use super::status::escape_control_characters;
@@ -34,15 +35,19 @@ pub(crate) struct CensusOptions {
 
 pub(crate) fn run_census(options: CensusOptions) -> Result<()> {
     let node = options.network.load_options()?.create_client_config(Path::new(""))?;
+    let offset = HeightOffset::from_ledger(&*node.genesis.ledger);
     let config = CensusConfig { node, timeout: Duration::from_secs(options.timeout_s.into()) };
     let mut logged_at = Instant::now();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let census = runtime.block_on(take_census(config, |progress| {
+    let mut census = runtime.block_on(take_census(config, |progress| {
         if logged_at.elapsed() >= LOG_INTERVAL {
             logged_at = Instant::now();
             tracing::info!("{} of {} addresses remain", progress.remaining_count, progress.address_count);
         }
     }))?;
+    for height in census.nodes.iter_mut().flat_map(|node| &mut node.header_height) {
+        *height = offset.to_chain_height(*height);
+    }
     let cause = escape_control_characters(census.last_error.as_deref().unwrap_or("no response"));
     ensure!(census.dialable_node_count > 0, Unavailable(format!("no seed answered: {cause}")));
     let text = match (options.json, options.metrics) {

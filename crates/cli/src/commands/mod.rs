@@ -6,6 +6,7 @@ pub(crate) mod clear_fork;
 pub(crate) mod cometbft;
 pub(crate) mod coverage;
 pub(crate) mod drain;
+pub(crate) mod get;
 pub(crate) mod import;
 pub(crate) mod init;
 pub(crate) mod node;

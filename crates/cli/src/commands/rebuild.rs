@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use cistern_node::{NodeConfig, NodeHandle, NodeHooks, NodeStatus, OutputTarget};
+use cistern_node::{NodeConfig, NodeHandle, NodeHooks, NodeStatus, OutputTarget, Role};
 use cistern_protocol::Status;
 use indicatif::MultiProgress;
 
@@ -63,6 +63,8 @@ pub(crate) fn run_rebuild(
         config: NodeConfig {
             until_height,
             is_full_rebuild: true,
+            // The command may share the file of a storage node, and needs every body.
+            role: node.role.filter(|&role| role != Role::Storage).unwrap_or_default(),
             is_temporary: true,
             verifies_whole_output: true,
             ..config

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use cistern_node::NodeStatus;
 use cistern_protocol::peers::PeeringStatus;
-use cistern_protocol::{HistoryVerification, Status};
+use cistern_protocol::{HistoryVerification, Role, Status};
 
 use super::write_output;
 use crate::client::ClientOptions;
@@ -95,9 +95,30 @@ fn format_status(node: &NodeStatus) -> String {
         ("node key", peering.node_key.clone()),
     ]);
     rows.extend((!node.version.is_empty()).then(|| ("version", node.version.clone())));
+    rows.push(("role", format_role(status)));
+    if let Some((used_bytes, limit_bytes)) = node.monthly_uploaded_bytes.zip(node.monthly_upload_limit_bytes)
+    {
+        let state =
+            if status.is_upload_paused { "; the node serves nothing, and counts as no holder" } else { "" };
+        rows.push((
+            "monthly upload",
+            format!("{} of {}{state}", format_bytes(used_bytes), format_bytes(limit_bytes)),
+        ));
+    }
+    rows.extend((node.cached_bytes > 0).then(|| ("read cache", format_bytes(node.cached_bytes))));
     let latest_bans = peering.banned_peers.iter().rev().take(MAX_LISTED_BAN_COUNT);
     rows.extend(latest_bans.map(|peer| ("banned", format!("{}: {}", peer.address, peer.reason))));
     rows.iter().map(|(label, value)| format!("{label:<20}{}\n", escape_control_characters(value))).collect()
+}
+
+fn format_role(status: &Status) -> String {
+    match (status.role, status.acting_role) {
+        (Role::Full, _) => "full",
+        (Role::Storage, Role::Full) => "storage, acting as full while the network cannot save",
+        (Role::Storage, _) => "storage",
+        (Role::Reader, _) => "reader, which keeps no slice",
+    }
+    .to_owned()
 }
 
 fn format_history(status: &Status) -> String {

@@ -13,7 +13,7 @@ fn peers_lists_each_connection_with_its_version_and_slice() {
     let workspace = Workspace::new(140);
     let nodes = start_holders(&workspace, 2, "");
     let peer = wait_until(|| {
-        let peer = nodes[1].get_json("/v1/peers").1["peers"][0].take();
+        let peer = nodes[1].get_json("/v1/peers").1["peers"].get(0)?.clone();
         (peer["header_height"] == 139).then_some(peer)
     });
     let key = nodes[0].get_status()["node_key"].take();

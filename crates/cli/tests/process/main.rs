@@ -19,6 +19,7 @@ mod init;
 mod limits;
 mod manuals;
 mod network;
+mod readers;
 mod rebuild;
 mod resources;
 mod sign;

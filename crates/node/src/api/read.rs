@@ -23,6 +23,8 @@ use crate::handle::NodeHandle;
 use crate::handle::single_read::{LoadedRecord, STREAM_STALL_TIME};
 use crate::stream_request::StreamError;
 
+/// With a cache, a range of up to this many old blocks is read one block at a time, since only such reads use it.
+const MAX_CACHED_RANGE_COUNT: u64 = 32;
 /// The time that aborted streams get to close.
 const STREAM_CLOSE_TIME: Duration = Duration::from_millis(100);
 
@@ -135,6 +137,22 @@ pub(super) async fn stream_blocks(
         return Err(ApiError::new(StatusCode::HTTP_VERSION_NOT_SUPPORTED, cause));
     }
     let guard = connection.create_reader_guard()?;
+    if let Some(until) =
+        until.filter(|&until| node.read_cache.is_some() && until - from < MAX_CACHED_RANGE_COUNT)
+        && until > from
+        && node.load_body_info(until).await.is_ok_and(|info| !info.is_stored)
+    {
+        convert_error(&node, node.load_body_info(from).await).await?;
+        let body = spawn_body(async move |sender| {
+            let _guard = guard;
+            for height in from..=until {
+                let record = LoadedRecord::load(node.clone(), height).await?;
+                record.send_bytes(&sender, || connection.record_activity()).await?;
+            }
+            Ok(())
+        });
+        return Ok((STREAM_HEADERS, body));
+    }
     if until == Some(from) {
         if !follow {
             convert_error(&node, node.load_body_info(from).await).await?;

@@ -25,7 +25,9 @@ impl From<SubmitError> for ApiError {
             SubmitError::Invalid(_) | SubmitError::Uncertified { .. } | SubmitError::Conflict(_) => {
                 Self::new(StatusCode::BAD_REQUEST, error)
             }
-            SubmitError::Leaving | SubmitError::Local(_) => Self::new(StatusCode::SERVICE_UNAVAILABLE, error),
+            SubmitError::Leaving | SubmitError::Reader | SubmitError::Local(_) => {
+                Self::new(StatusCode::SERVICE_UNAVAILABLE, error)
+            }
         }
     }
 }

@@ -113,6 +113,10 @@ impl Executor {
                     context.store.mark_epochs_saved(epochs),
                 );
             }),
+            Job::Discard(epoch) => self.spawn_job(&self.slice_worker, move |context| Outcome::Pruned {
+                epoch,
+                result: context.finish_job(context.store.discard_epoch(epoch)),
+            }),
             Job::Prune(proof) => self.spawn_job(&self.slice_worker, move |context| Outcome::Pruned {
                 epoch: proof.get_epoch(),
                 result: context.finish_job(slices::prune_epoch(&context.store, proof)),

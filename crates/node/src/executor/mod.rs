@@ -174,6 +174,13 @@ impl Executor {
             .spawn_task(&self.chain_worker, move |context| reply(submit::submit_blocks(context, records)));
     }
 
+    /// Replaces a blob that the node can do without, so a failure is only logged.
+    pub(crate) fn save_blob(&self, name: &'static str, bytes: Vec<u8>) {
+        self.context.spawn_task(&self.state_worker, move |context| {
+            context.finish_background_task(name, context.store.write_blob(name, &bytes));
+        });
+    }
+
     /// Calls `reply` with the length and the location of the body at `height`.
     pub(crate) fn load_body_info(
         &self,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use cistern_ledger::{BlockId, Parsed};
 use futures_util::TryStreamExt;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::task::spawn_blocking;
@@ -12,6 +13,7 @@ use tokio::time::{sleep, timeout};
 use crate::budget::Budget;
 use crate::handle::NodeHandle;
 use crate::handle::block_stream::BlockStream;
+use crate::read_cache::ReadCache;
 use crate::read_spool::{ReadSpool, SpooledPieces};
 use crate::stream_request::{BodyInfo, MAX_READ_COUNT, StreamError, StreamRequest};
 
@@ -120,8 +122,51 @@ impl LoadedRecord {
         } else {
             None
         };
+        let cache = match node.read_cache.clone().filter(|_| !info.is_stored) {
+            Some(cache) => Some((cache, node.read_header(height).await?.id)),
+            None => None,
+        };
+        if let Some((cache, id)) = cache.clone().filter(|(cache, id)| cache.contains(*id))
+            && let Some(record) = Self::load_cached(node.clone(), height, info, cache, id).await
+        {
+            return Ok(record);
+        }
         let reservation = limits.fetched_budget.reserve_bytes(info.byte_count).await;
-        Self::load_reserved(node.clone(), height, info, limits.fetched_budget.clone(), reservation).await
+        let record =
+            Self::load_reserved(node.clone(), height, info, limits.fetched_budget.clone(), reservation)
+                .await?;
+        if let Some((cache, id)) = cache {
+            let pieces = record.pieces.clone();
+            _ = spawn_blocking(move || cache.write_record(id, &pieces)).await;
+        }
+        Ok(record)
+    }
+
+    async fn load_cached(
+        node: NodeHandle,
+        height: u64,
+        info: BodyInfo,
+        cache: Arc<ReadCache>,
+        id: BlockId,
+    ) -> Option<Self> {
+        let (budget, genesis) = (node.read_limits.stored_budget.clone(), node.genesis.clone());
+        let reservation = budget.reserve_bytes(info.byte_count).await;
+        // An earlier run may have had another schedule, or `--allow-missing-certificates`.
+        let has_required_certificate = move |record: &[u8]| {
+            !genesis.get_declarations().requires_certificate(height)
+                || matches!(genesis.ledger.parse_record_prefix(record), Ok(Parsed::Complete(prefix)) if prefix.certificate.is_some())
+        };
+        let record = spawn_blocking(move || cache.read_record(id, has_required_certificate)).await.ok()??;
+        let body_bytes = info.byte_count as usize;
+        Some(Self {
+            node,
+            height,
+            pieces: vec![record],
+            body_bytes,
+            fetch_time: None,
+            budget,
+            _reservation: reservation,
+        })
     }
 
     async fn load_reserved(

@@ -17,6 +17,20 @@ pub(crate) struct Pruner {
 }
 
 impl Pruner {
+    /// Deletes a reader's bodies of one sealed epoch that no stream needs. They came from peers, which never count on them.
+    pub(crate) fn discard_read_epoch(&mut self, node: &NodeState, actions: &mut Actions, streams: &Streams) {
+        let local = &node.local;
+        let is_needed = |epoch| streams.is_epoch_awaited(local, epoch) || streams.is_epoch_next(local, epoch);
+        if !self.is_job_running
+            && node.get_time() >= self.retry_at
+            && let Some(epoch) =
+                local.get_raw_epochs().iter().cloned().flatten().find(|&epoch| !is_needed(epoch))
+        {
+            self.is_job_running = true;
+            actions.run_job(Job::Discard(epoch));
+        }
+    }
+
     /// Consumes the proof, so that it cannot delete bodies that are stored later.
     pub(crate) fn handle_pruned(
         &mut self,

@@ -17,6 +17,7 @@ use crate::fetch::Peer;
 use crate::history::availability::has_unknown_peer;
 use crate::peers::DRAIN_CAPABILITY;
 use crate::peers::Peering;
+use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
 use crate::state::holders::has_too_few_claims;
 use crate::state::node::NodeState;
@@ -128,6 +129,9 @@ impl Retention {
         audited_epoch_count: u64,
         output_heights: Option<Range<u64>>,
     ) {
+        if node.local.role != Role::Full {
+            return self.clear_selection();
+        }
         // A joiner can become ready within one interval of its first headers.
         let epoch_count = node.local.get_epoch_count();
         let spare_epoch_count = node.local.get_inventory().spare_epoch_count;
@@ -401,7 +405,7 @@ fn find_majority_epochs(
         let raw_epochs = RangeSet::from_iter(local.iter_contained_epochs(heights));
         (subnet, (raw_epochs.clone(), raw_epochs))
     }));
-    for (_, peer) in fetcher.peers.iter().filter(|(_, peer)| is_witness(peer)) {
+    for (_, peer) in fetcher.peers.iter().filter(|(_, peer)| is_witness(peer) && !peer.has_storage_role) {
         let (_, held_epochs) = holdings.entry(peer.info.subnet).or_default();
         held_epochs.extend(peer.announcement.slice_epochs.iter().cloned());
     }

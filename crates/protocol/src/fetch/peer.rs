@@ -68,6 +68,8 @@ pub(crate) struct Peer {
     pub(crate) info: PeerInfo,
     /// Whether the peer exits by design. It serves like any other, but its slice and shards save nothing.
     pub(crate) is_temporary: bool,
+    /// Whether it copies slices without their bodies, so that its lack of those says nothing about the network.
+    pub(crate) has_storage_role: bool,
     pub(crate) group: ClientGroup,
     pub(crate) connected_at: Duration,
     /// The size of its verified responses.
@@ -313,6 +315,7 @@ impl Peers {
         let peer = Peer {
             info,
             is_temporary: false,
+            has_storage_role: false,
             group,
             connected_at: now,
             supplied_bytes: 0,

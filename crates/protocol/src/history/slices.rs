@@ -11,6 +11,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::rebuild::Rebuild;
 use crate::peers::Peering;
+use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
 use crate::wire::event::Actions;
@@ -169,7 +170,7 @@ impl SliceKeeper {
 
     /// Whether the slice of `epoch` is yet to be written, and writes succeed.
     pub(crate) fn is_write_expected(&self, node: &NodeState, epoch: u64) -> bool {
-        !self.has_write_failed && !node.local.has_slice(epoch)
+        !self.has_write_failed && !node.local.has_slice(epoch) && node.local.role != Role::Reader
     }
 
     pub(crate) fn handle_stored(

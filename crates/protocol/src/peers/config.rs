@@ -23,6 +23,8 @@ pub struct PeeringConfig {
     pub advertise: Option<SocketAddr>,
     /// Whether the process exits by design, so that peers must not count it as a holder. Default: false.
     pub is_temporary: bool,
+    /// Whether the hello has `STORAGE_ROLE_FLAG`. Default: false.
+    pub has_storage_role: bool,
     /// The release that the hello names. Default: none.
     pub release: Option<Release>,
     /// Scopes that may be dialed besides those of the seeds, `listen` and `advertise`. Default: none.
@@ -59,6 +61,7 @@ impl PeeringConfig {
             listen,
             advertise: None,
             is_temporary: false,
+            has_storage_role: false,
             release: None,
             allowed_scopes: Vec::new(),
             idle_outbound_count: 10,

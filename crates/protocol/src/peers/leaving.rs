@@ -1,4 +1,4 @@
-//! How a leaving node appears to its peers, and how it reaches its successors.
+//! How a leaving or paused node appears to its peers, and how a leaving one reaches its successors.
 
 use std::net::SocketAddr;
 
@@ -12,13 +12,28 @@ impl Peering {
         self.is_leaving
     }
 
-    /// Only a hello tells every release that a peer is no holder, so a change ends all connections.
+    /// A drain overrides the upload limit, since only this node may have what it hands over.
+    pub(crate) fn is_upload_paused(&self) -> bool {
+        self.is_at_upload_limit && !self.is_leaving
+    }
+
     pub(crate) fn set_leaving(&mut self, now: Now, is_leaving: bool, actions: &mut Actions) {
         if std::mem::replace(&mut self.is_leaving, is_leaving) != is_leaving {
-            for id in Vec::from_iter(self.connections.iter().map(|(id, _)| id)) {
-                self.remove_connection(now.monotonic, id, None);
-                actions.push(Action::Disconnect(id));
-            }
+            self.end_connections(now, actions);
+        }
+    }
+
+    pub(crate) fn set_at_upload_limit(&mut self, now: Now, is_at_limit: bool, actions: &mut Actions) {
+        if std::mem::replace(&mut self.is_at_upload_limit, is_at_limit) != is_at_limit && !self.is_leaving {
+            self.end_connections(now, actions);
+        }
+    }
+
+    /// Only a hello tells every release whether a peer is a holder, so a change of that ends all connections.
+    fn end_connections(&mut self, now: Now, actions: &mut Actions) {
+        for id in Vec::from_iter(self.connections.iter().map(|(id, _)| id)) {
+            self.remove_connection(now.monotonic, id, None);
+            actions.push(Action::Disconnect(id));
         }
     }
 

@@ -52,6 +52,10 @@ pub struct PeerSummary {
 }
 
 impl Peering {
+    pub(crate) fn count_known_addresses(&self) -> usize {
+        self.book.len()
+    }
+
     pub(crate) fn describe_peer(
         &self,
         now: Now,

@@ -148,6 +148,7 @@ pub(crate) struct Peering {
     /// The key that the last successful dial to each seed has found.
     seed_keys: BTreeMap<SocketAddr, PeerKey>,
     is_leaving: bool,
+    is_at_upload_limit: bool,
     /// The addresses of the named successors, each with the key that a dial has found there.
     successor_keys: BTreeMap<SocketAddr, Option<PeerKey>>,
     last_mismatch: Option<String>,
@@ -190,6 +191,7 @@ impl Peering {
             seed_names: Vec::new(),
             seed_keys: BTreeMap::new(),
             is_leaving: false,
+            is_at_upload_limit: false,
             successor_keys: BTreeMap::new(),
             last_mismatch: None,
             config,

@@ -115,6 +115,8 @@ impl Protocol {
                     fetcher.peers.insert(node.get_time(), connection, info, address_lie_count);
                     if let Some(peer) = fetcher.peers.get_mut(connection) {
                         peer.is_temporary = peering.is_temporary(connection);
+                        peer.has_storage_role =
+                            peering.has_capability(connection, crate::peers::STORAGE_ROLE_FLAG);
                     }
                     self.announcer.handle_joined(node, peering, fetcher, actions, connection);
                 }
@@ -141,6 +143,10 @@ impl Protocol {
         match control {
             Control::Peering(message) => peering.handle_message(now, connection, message, actions),
             Control::Announce(announcement) => self.handle_announcement(connection, *announcement),
+            Control::Request { id, .. } if peering.is_upload_paused() => {
+                let refusal = Refusal::Busy { retry_after_ms: 60_000 };
+                actions.send_control(connection, Control::Refuse { id, refusal })
+            }
             Control::Request { id, .. } if self.drain.as_ref().is_some_and(|drain| drain.is_challenging) => {
                 let refusal = Refusal::Busy { retry_after_ms: 1000 };
                 actions.send_control(connection, Control::Refuse { id, refusal })

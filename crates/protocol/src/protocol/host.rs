@@ -17,4 +17,11 @@ impl Protocol {
     pub fn set_mapped_port(&mut self, port: Option<u16>) {
         self.peering.set_mapped_port(self.node.now, port);
     }
+
+    /// At its upload limit the node refuses every request, offers nothing, and asks its peers not to count it as a holder.
+    pub fn set_at_upload_limit(&mut self, is_at_limit: bool) {
+        self.peering.set_at_upload_limit(self.node.now, is_at_limit, &mut self.actions);
+        self.apply_peer_changes();
+        self.schedule.request_pass();
+    }
 }

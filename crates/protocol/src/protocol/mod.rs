@@ -33,7 +33,7 @@ use crate::history::slices::{SliceKeeper, draw_slice_id};
 use crate::history::streams::Streams;
 use crate::peers::{DRAIN_CAPABILITY, Peering};
 use crate::serve::ServeQueue;
-use crate::state::config::{Config, StoredState};
+use crate::state::config::{Config, Role, StoredState};
 use crate::state::fetcher::Fetcher;
 use crate::state::local::LocalChain;
 use crate::state::node::NodeState;
@@ -109,12 +109,17 @@ impl Protocol {
         let announced_slice = if is_archive { ARCHIVE_SLICE } else { slice };
         // An archive is deleted once the network has saved it, so it must not count toward any proof.
         config.peering.is_temporary |= is_archive;
+        config.peering.has_storage_role = config.role == Role::Storage;
+        if config.role == Role::Reader {
+            (config.peering.is_temporary, config.coverage.is_repair_enabled) = (true, false);
+            config.sync_heights = 0..0;
+        }
         let is_empty = stored.inventory.slice_epochs.is_empty() && stored.inventory.raw_heights.is_empty();
         let planner = Planner::new(is_empty && !config.peering.is_temporary);
         let peering =
             Peering::new(now, config.peering.clone(), announced_slice, &stored.address_book, rng.random());
         let mut fetcher = Fetcher::new(now.monotonic, &config, rng);
-        let node = NodeState {
+        let mut node = NodeState {
             now,
             local: LocalChain::new(stored.tip, stored.epochs, stored.inventory, config.sync_heights.clone()),
             slice,
@@ -124,6 +129,7 @@ impl Protocol {
             proofs: Proofs::default(),
             config,
         };
+        node.local.role = node.config.role;
         Self {
             announcer: Announcer::new(&node),
             coverage: Coverage::new(&node, &mut fetcher),

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Protocol;
 use crate::history::manifests::JoinCause;
+use crate::state::config::Role;
 use crate::wire::event::Action;
 
 /// The rate is that of the later half of the join so far, within these bounds.
@@ -126,7 +127,7 @@ impl Protocol {
     /// Returns `None` before the headers and the choice of a method, and after the join.
     pub(super) fn get_plan(&self) -> Option<JoinPlan> {
         let (join, config) = (&self.manifests.join, &self.node.config);
-        if !join.has_headers || !self.is_joining() && !config.join.is_dry_run {
+        if config.role == Role::Reader || !join.has_headers || !self.is_joining() && !config.join.is_dry_run {
             return None;
         }
         let fallback = if config.join.requires_copy { JoinMethod::Wait } else { JoinMethod::Rebuild };

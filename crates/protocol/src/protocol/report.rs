@@ -82,7 +82,7 @@ impl Protocol {
             }),
             header_height: local.get_tip().map(|tip| tip.height),
             delivered_height: next_delivered_height.checked_sub(1),
-            held_height: first_missing_height.checked_sub(1),
+            held_height: local.get_first_unheld_height().checked_sub(1),
             saved_height: local.get_heights(saved_epoch_count).start.checked_sub(1),
             unavailable_height,
             history_verified: history_verification == HistoryVerification::Bodies,
@@ -90,6 +90,9 @@ impl Protocol {
             copied_epoch_count: copied_epochs.into_iter().map(count_epochs).sum(),
             manifest_epoch_count: inventory.manifest_epochs.iter().cloned().map(count_epochs).sum(),
             manifest_key_alarm: describe_key_alarm(inventory),
+            role: self.node.config.role,
+            acting_role: local.role,
+            is_upload_paused: self.peering.is_upload_paused(),
             slice_id: self.node.slice,
             sealed_epoch_count: epoch_count,
             slice_epoch_count: epoch_count

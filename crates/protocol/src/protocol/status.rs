@@ -7,6 +7,7 @@ use super::plan::JoinPlan;
 use crate::durability::coverage::CoverageStatus;
 use crate::peers::PeeringStatus;
 use crate::state::certificates::CertificateStatus;
+use crate::state::config::Role;
 
 /// How a node has verified sealed history.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +52,15 @@ pub struct Status {
     /// Which manifest keys the node has disabled, and why.
     #[serde(default)]
     pub manifest_key_alarm: Option<String>,
+    /// What the node was set to keep.
+    #[serde(default)]
+    pub role: Role,
+    /// The same, except that a storage node acts as a full one while the network cannot save.
+    #[serde(default)]
+    pub acting_role: Role,
+    /// Whether the node is at its monthly upload limit, so that it serves nothing and counts as no holder.
+    #[serde(default)]
+    pub is_upload_paused: bool,
     /// The slice that the node keeps.
     pub slice_id: SliceId,
     /// The number of sealed epochs.

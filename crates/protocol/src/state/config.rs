@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use cistern_code::{EpochSummary, SLICE_DROPLET_COUNT, SliceId};
 use cistern_ledger::{CertificateSchedule, ChainId, CodingParameters};
+use serde::{Deserialize, Serialize};
 
 use super::timing::Timing;
 use crate::memory::PayloadLimits;
@@ -27,6 +28,8 @@ pub struct Config {
     pub coding: CodingParameters,
     /// Identity, addresses and connection limits.
     pub peering: PeeringConfig,
+    /// What the node keeps.
+    pub role: Role,
     /// The heights whose epochs the node fetches for its store; normally `0..u64::MAX`.
     pub sync_heights: Range<u64>,
     /// Whether the operator named any seed address.
@@ -75,6 +78,19 @@ impl Config {
     pub(crate) fn get_saved_rule(&self) -> SavedRule {
         SavedRule { coding: self.coding, max_holders_per_subnet: self.max_holders_per_subnet }
     }
+}
+
+/// What a node downloads and keeps. Every role follows the headers, and serves reads.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// It relays new blocks, keeps them raw until they are saved, and keeps a slice.
+    #[default]
+    Full,
+    /// It keeps a slice, which it copies after each seal. It acts as `Full` while the network cannot save.
+    Storage,
+    /// It fetches only what its consumers read, and counts as no holder.
+    Reader,
 }
 
 /// The settings of a join.

@@ -7,6 +7,7 @@ use cistern_code::EpochSummary;
 use rangemap::RangeSet;
 
 use super::certificates::LocalCertificates;
+use super::config::Role;
 use crate::wire::job::Inventory;
 use crate::wire::message::{MAX_NEW_BLOCK_COUNT, Tip};
 
@@ -27,6 +28,8 @@ pub(crate) struct LocalChain {
     raw_epochs: RangeSet<u64>,
     /// The heights whose epochs the node fetches for its store.
     pub(crate) sync_heights: Range<u64>,
+    /// The role in which the node acts now.
+    pub(crate) role: Role,
     pub(crate) certificates: LocalCertificates,
 }
 
@@ -45,6 +48,7 @@ impl LocalChain {
             complete_raw_epochs: RangeSet::new(),
             raw_epochs: RangeSet::new(),
             sync_heights,
+            role: Role::Full,
             certificates: LocalCertificates::default(),
         };
         chain.set_tip(tip, epochs);
@@ -199,10 +203,11 @@ impl LocalChain {
         self.raw_epochs.iter().flat_map(|epochs| self.complete_raw_epochs.gaps(epochs)).flatten()
     }
 
-    /// The unsealed blocks among `sync_heights`.
+    /// The unsealed blocks that the node fetches for its store.
     pub(crate) fn get_unsealed_sync_heights(&self) -> Range<u64> {
         let heights = self.get_unsealed_heights();
-        heights.start..heights.end.min(self.sync_heights.end).max(heights.start)
+        let end_height = if self.role == Role::Full { self.sync_heights.end } else { 0 };
+        heights.start..heights.end.min(end_height).max(heights.start)
     }
 
     /// The sealed epochs that overlap `sync_heights`.
@@ -227,8 +232,20 @@ impl LocalChain {
             .collect()
     }
 
-    /// The first height from the start of `sync_heights` that the node holds neither raw nor as its slice.
+    /// The first height that the node's role requires, and that it holds neither raw nor as its slice.
     pub(crate) fn get_first_missing_height(&self) -> u64 {
+        let optional_height = match self.role {
+            Role::Full => u64::MAX,
+            // The slice of one epoch may still be under way at the seal of the next.
+            Role::Storage => self.get_heights(self.get_epoch_count().saturating_sub(2).max(1)).start,
+            Role::Reader => 0,
+        };
+        let height = self.get_first_unheld_height();
+        if height < optional_height { height } else { self.get_next_height() }
+    }
+
+    /// The first height from the start of `sync_heights` that the node holds neither raw nor as its slice.
+    pub(crate) fn get_first_unheld_height(&self) -> u64 {
         let mut height = self.sync_heights.start.min(self.get_next_height());
         loop {
             let slice_end = (self.inventory.slice_epochs.get(&self.find_epoch(height)))

@@ -354,6 +354,9 @@ impl Announcer {
             announcement.slice_epochs.clear();
             announcement.repair_epochs.clear();
         }
+        if peering.is_upload_paused() {
+            announcement.withdraw_offers();
+        }
         actions.send_control(connection, Control::Announce(Box::new(announcement)));
     }
 

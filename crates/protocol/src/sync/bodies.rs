@@ -15,6 +15,7 @@ use super::raw_budget::may_fetch_unsealed;
 use crate::fetch::{PendingRequest, Priority, Requester};
 use crate::history::streams::Streams;
 use crate::peers::Peering;
+use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
 use crate::wire::event::Actions;
@@ -127,7 +128,9 @@ impl BodyFetcher {
         }
         // A read may need unsealed blocks above `sync_heights`.
         let read_heights = (streams.iter_heights())
-            .filter(|(id, heights)| *id != StreamId::OUTPUT && heights.start >= end)
+            .filter(|(id, heights)| {
+                (*id != StreamId::OUTPUT || node.local.role == Role::Reader) && heights.start >= end
+            })
             .map(|(_, heights)| heights.start..heights.end.min(node.local.get_next_height()));
         let read_heights = RangeSet::from_iter(read_heights.filter(|heights| !heights.is_empty()));
         let is_tail_needed = may_fetch_unsealed(node, peering, fetcher, needs)
@@ -151,6 +154,20 @@ impl BodyFetcher {
         };
         let mut ranges =
             Vec::from_iter(iter_heights(true).chain(Some(middle..end)).chain(iter_heights(false)));
+        if node.local.role == Role::Reader {
+            // It needs no whole epoch, since it encodes no slice.
+            let needed_heights = RangeSet::from_iter(
+                streams.iter_heights().map(|entry| entry.1).filter(|heights| !heights.is_empty()),
+            );
+            let intersect = |range: &Range<u64>| {
+                Vec::from_iter(
+                    needed_heights
+                        .overlapping(range)
+                        .map(|heights| heights.start.max(range.start)..heights.end.min(range.end)),
+                )
+            };
+            ranges = ranges.iter().flat_map(intersect).collect();
+        }
         ranges.extend(read_heights);
         if let Some(height) = self.probe.get_active_height()
             && !ranges.iter().any(|heights| heights.contains(&height))

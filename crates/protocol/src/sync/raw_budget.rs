@@ -137,7 +137,7 @@ fn has_spare_room(node: &NodeState, fetcher: &Fetcher, epoch: u64, fetched_epoch
 }
 
 /// Made-up addresses and slices cannot hide this. One subnet is no majority, since it may just have answered first.
-fn is_kept_raw_by_most_holders(
+pub(crate) fn is_kept_raw_by_most_holders(
     node: &NodeState,
     fetcher: &Fetcher,
     epoch: u64,
@@ -150,7 +150,8 @@ fn is_kept_raw_by_most_holders(
     };
     let is_raw = |peer: &Peer| peer.announcement.raw_heights.overlaps(&heights);
     count_subnets(&|_| true) > 1
-        && 2 * count_subnets(&is_raw) > count_subnets(&|peer| is_raw(peer) || peer.has_slice(epoch))
+        && 2 * count_subnets(&is_raw)
+            > count_subnets(&|peer| is_raw(peer) || peer.has_slice(epoch) && !peer.has_storage_role)
 }
 
 /// Whether `epoch` is not saved even if every address that remains to be dialed is a holder.

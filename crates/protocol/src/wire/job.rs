@@ -162,6 +162,8 @@ pub enum Job {
     },
     /// Delete the raw bodies of an epoch whose slice is durable. Gives [`Outcome::Pruned`].
     Prune(SavedProof),
+    /// Delete the raw bodies of this epoch, which a reader has fetched. Gives [`Outcome::Pruned`].
+    Discard(u64),
     /// Store the raw bodies that this epoch lacks, from its complete decoder. Gives [`Outcome::DecodedBodiesStored`].
     StoreDecodedBodies(u64),
     /// Read the data for a peer's request. Gives [`Outcome::Served`].

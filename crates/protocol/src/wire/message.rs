@@ -282,6 +282,12 @@ fn deserialize_join_state<'de, D: Deserializer<'de>>(deserializer: D) -> Result<
 }
 
 impl Announcement {
+    /// Removes every offer of data. A syncing sender is no witness, so its refusals deny no certificate.
+    pub(crate) fn withdraw_offers(&mut self) {
+        (self.slice_epochs, self.raw_heights, self.manifest_epochs, self.repair_epochs) = Default::default();
+        self.load = Load::Syncing;
+    }
+
     /// The sender's slice and its number of epochs, if it has any and its id is below `slice_count`.
     pub fn count_slice_epochs(&self, slice_count: u32) -> Option<(SliceId, u64)> {
         let epoch_count = self.slice_epochs.iter().map(|epochs| epochs.end - epochs.start).sum();

@@ -21,6 +21,7 @@ pub fn create_config() -> Config {
         peering: PeeringConfig::new([1; 32], Vec::new(), Some(get_address(0))),
         sync_heights: 0..u64::MAX,
         has_seeds: true,
+        role: Default::default(),
         trusts_clock: true,
         is_full_rebuild: false,
         certificate_schedule: CertificateSchedule::from_interval(CHECKPOINT_INTERVAL).ok(),

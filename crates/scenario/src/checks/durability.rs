@@ -38,6 +38,8 @@ pub struct Holdings {
 struct TrackedNode {
     host: IpAddr,
     is_honest: bool,
+    /// A reader holds only copies of its peers' blocks, and may drop them.
+    is_reader: bool,
     can_pass_challenges: bool,
     holdings: Holdings,
     /// What it served before each outage or loss of slices, and when that ended.
@@ -64,6 +66,7 @@ impl DurabilityMonitor {
         let track_node = |plan: &NodePlan| TrackedNode {
             host: plan.profile.address.ip(),
             is_honest: plan.group.is_honest(),
+            is_reader: plan.group.role == cistern_protocol::Role::Reader,
             can_pass_challenges: plan.group.inbound
                 && !plan.group.is_archive()
                 && !plan.profile.behaviors.iter().any(corrupts_every_sample),
@@ -90,7 +93,7 @@ impl DurabilityMonitor {
         let node = &mut self.nodes[index];
         let (old, new) = (std::mem::replace(&mut node.holdings, holdings), &node.holdings);
         let has_disk_fault = old.disk_fault_count != new.disk_fault_count;
-        if node.is_honest && !has_disk_fault {
+        if node.is_honest && !node.is_reader && !has_disk_fault {
             let pruned_epochs =
                 old.raw_epochs.iter().flat_map(|epochs| new.raw_epochs.gaps(epochs)).flatten();
             self.unchecked_prunes.extend(pruned_epochs.map(|epoch| (index, epoch)));

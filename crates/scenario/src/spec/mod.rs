@@ -216,6 +216,9 @@ pub struct GroupSpec {
     pub hosts: Option<[usize; 2]>,
     /// The value of `--memory-limit`.
     pub memory_limit: Option<ByteSize>,
+    /// The value of `--role`.
+    #[serde(default)]
+    pub role: cistern_protocol::Role,
     /// The value of `--max-connections`.
     pub max_connections: Option<usize>,
     /// The error of each node's wall clock; negative is slow.
@@ -256,6 +259,11 @@ impl GroupSpec {
     /// Returns whether the nodes lack history when they first start.
     pub fn is_joiner(&self) -> bool {
         matches!(self.state, InitialState::Empty | InitialState::Behind(_))
+    }
+
+    /// Returns whether the ledger may post blocks to the group's nodes.
+    pub fn takes_posts(&self) -> bool {
+        self.is_honest() && self.role == cistern_protocol::Role::Full
     }
 
     /// Returns whether the node runs with `--archive`.

@@ -184,6 +184,13 @@ impl Executor {
                 let result = result.map(|()| context.store.inventory.raw_heights.insert(heights));
                 Outcome::DecodedBodiesStored { epoch, result }
             }
+            Job::Discard(epoch) => {
+                let heights = chain.summaries[epoch as usize].get_heights();
+                Outcome::Pruned {
+                    epoch,
+                    result: disk.map(|()| context.store.inventory.raw_heights.remove(heights)),
+                }
+            }
             Job::Prune(proof) => Outcome::Pruned {
                 epoch: proof.get_epoch(),
                 result: disk.and_then(|()| prune_epoch(context, proof.get_epoch())),

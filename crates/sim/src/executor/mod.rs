@@ -147,7 +147,7 @@ fn estimate_cost(chain: &Chain, job: &Job) -> (Worker, u64) {
             (worker, chain.blocks.get_body_bytes(heights.clone()) / OUTPUT_BYTES_PER_NS)
         }
         Job::LoadSymbolSize(_) => (Worker::Slice, 0),
-        Job::Prune(_) => (Worker::Slice, SYNC_NS),
+        Job::Prune(_) | Job::Discard(_) => (Worker::Slice, SYNC_NS),
         Job::Manifest(ManifestJob::StoreManifest { .. } | ManifestJob::StoreCopy(_)) => {
             (Worker::State, SYNC_NS)
         }

@@ -145,6 +145,15 @@ impl Store {
         Ok(())
     }
 
+    /// Removes the raw bodies of the sealed `epoch` although no slice replaces them. The caller must know that nobody
+    /// counts on them.
+    pub fn discard_epoch(&self, epoch: u64) -> Result<()> {
+        self.directory.check_writable()?;
+        let heights = self.headers.get_epoch(epoch)?.get_heights();
+        self.superblock.update(|superblock| superblock.required.raw_heights.remove(heights.clone()))?;
+        self.raw.remove_epoch(epoch)
+    }
+
     /// Checks the files of the stored headers among `heights`, and returns the first damage.
     pub fn scrub_headers(&self, heights: Range<u64>) -> Result<()> {
         let heights = heights.start..heights.end.min(self.get_next_height());

@@ -264,6 +264,11 @@ impl Network {
         } else if plan.is_rebuilding() {
             arguments.push("--full-rebuild".into());
         }
+        match plan.group.role {
+            cistern_protocol::Role::Full => {}
+            cistern_protocol::Role::Storage => arguments.push("--role=storage".into()),
+            cistern_protocol::Role::Reader => arguments.push("--role=reader".into()),
+        }
         if plan.group.trust_clock {
             arguments.push("--trust-clock".into());
         }

@@ -66,7 +66,9 @@ pub fn submit_block(network: &Network, client: &ApiClient, height: u64, rng: &mu
 
 /// A joiner gets no block from the ledger before it is ready, since that would bypass what the run measures.
 fn can_receive_blocks(node: &Node) -> bool {
-    node.is_up() && (!node.plan.group.is_joiner() || node.state.lock().first_ready.is_some())
+    node.is_up()
+        && node.plan.group.takes_posts()
+        && (!node.plan.group.is_joiner() || node.state.lock().first_ready.is_some())
 }
 
 /// Posts blocks until `target` has accepted the one at `height`, and returns the end of the accepted blocks.

@@ -112,7 +112,10 @@ function listWarnings(status) {
     status.manifest_key_alarm && `False manifest: ${status.manifest_key_alarm}.`,
     status.storage_alarm && `Storage: ${status.storage_alarm}.`,
     status.tail_alarm && `Growing tail: ${status.tail_alarm}.`,
+    status.is_upload_paused &&
+      "The node is at its monthly upload limit, so it serves nothing and its slice does not count as saved.",
     status.is_dialable === false &&
+      status.role !== "reader" &&
       "Peers cannot dial this node, so its slice does not count as saved. Forward the port, or set --advertise.",
   ].filter(Boolean));
 }
@@ -187,6 +190,9 @@ function renderThroughput(status) {
     "Verified since start": formatBytes(status.verified_bytes),
     "Downloaded since start": formatBytes(status.downloaded_bytes),
     "Uploaded since start": formatBytes(status.uploaded_bytes),
+    ...(status.monthly_upload_limit_bytes !== null && {
+      "Monthly upload": `${formatBytes(status.monthly_uploaded_bytes ?? 0)} of ${formatBytes(status.monthly_upload_limit_bytes)}`,
+    }),
   });
 }
 
@@ -202,6 +208,8 @@ function renderStorage(status) {
   setFacts("storage-facts", {
     "Cap (1.5% of history)": hasCap ? formatBytes(sliceCapBytes) : "none yet",
     "Cap with the tail": hasCap ? `about ${formatBytes(capBytes)}` : "none yet",
+    Role: status.role === status.acting_role ? status.role : `${status.role}, acting as ${status.acting_role}`,
+    ...(status.cached_bytes > 0 && { "Read cache": formatBytes(status.cached_bytes) }),
     "Slice id": `${status.slice_id}${status.is_slice_provisional ? " (provisional)" : ""}`,
     "Epochs encoded": `${formatCount(status.slice_epoch_count)} of ${formatCount(status.sealed_epoch_count)}`,
     "Unsaved raw epochs": formatCount(status.unsaved_epoch_count),
@@ -288,7 +296,7 @@ function renderPeers(status) {
     ...disconnectedPeers.map((peer) => createPeerRow(peer, "disconnected")).reverse(),
   ];
   const reachability = {
-    true: `peers can dial ${status.advertised_address ?? "this node"}`,
+    true: `peers can dial ${status.advertised_address ?? "this node"}${status.mapped_port === null ? "" : " by port mapping"}`,
     false: "peers cannot dial this node",
     null: "not yet dialed by a peer",
   }[String(status.is_dialable)];

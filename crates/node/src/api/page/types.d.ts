@@ -2,6 +2,13 @@
 
 export interface Status {
   version: string;
+  role: "full" | "storage" | "reader";
+  acting_role: "full" | "storage" | "reader";
+  is_upload_paused: boolean;
+  monthly_uploaded_bytes: number | null;
+  monthly_upload_limit_bytes: number | null;
+  cached_bytes: number;
+  mapped_port: number | null;
   ready: boolean;
   not_ready_reason: string | null;
   header_height: number | null;

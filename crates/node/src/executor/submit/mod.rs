@@ -45,6 +45,9 @@ pub enum SubmitError {
     /// The node is draining.
     #[error("the node is leaving; post to another node, or run `cistern drain --cancel`")]
     Leaving,
+    /// The node has the role of a reader, and keeps no block.
+    #[error("the node is a reader, and keeps no block; post to another node")]
+    Reader,
     /// The records may be correct, and can be submitted again.
     #[error(transparent)]
     Local(#[from] LocalError),

@@ -38,6 +38,7 @@ use crate::history::rebuild::Rebuild;
 use crate::history::streams::Streams;
 use crate::peers::Peering;
 use crate::saved_rule::{Tally, Verdict};
+use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
 use crate::state::holders::is_limited_by_subnet_cap;
 use crate::state::node::NodeState;
@@ -211,7 +212,8 @@ impl Coverage {
         } else if self.is_join_waiting && self.requested_audit.is_some() && !self.is_running() {
             self.start_audit(node, fetcher, AuditKind::Sampling);
         } else if !needs.is_any_urgent(&needs.raw_epochs) && !self.is_running() && lacks_only_idle_slices {
-            let due_kind = self.schedule.poll_due(node, peering, fetcher);
+            let due_kind =
+                self.schedule.poll_due(node, peering, fetcher).filter(|_| node.local.role != Role::Reader);
             match self.requested_audit.map(|_| AuditKind::Sampling).or(due_kind) {
                 Some(kind) => self.start_audit(node, fetcher, kind),
                 None => self.repairer.start_repair(node, fetcher),

@@ -17,6 +17,7 @@ use super::requests::{PROBE_HEIGHT_COUNT, SourceRequests, draw_heights};
 use super::{create_need, draw_peers, shares_branch};
 use crate::address::Subnet;
 use crate::fetch::{Lateness, Peer, PendingRequest, Requester};
+use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
 use crate::wire::certificate_job::IntervalClaim;
@@ -288,7 +289,9 @@ impl CertificateSync {
                 fetcher.get_engine(node, actions).fetch_from(need.clone(), connection);
             }
         }
-        self.request_whole_index(node, fetcher, actions);
+        if node.local.role != Role::Reader {
+            self.request_whole_index(node, fetcher, actions);
+        }
     }
 
     /// Draws among the peers that may have certificates which this node lacks.
@@ -368,6 +371,7 @@ impl CertificateSync {
         last_heights: &[u64],
         is_awaited: &impl Fn(u64) -> bool,
     ) {
+        let is_reader = node.local.role == Role::Reader;
         let (now, mut open_requests) = (node.get_time(), self.list_open_requests(node, fetcher));
         let mut connections = self
             .draw_sources(node, fetcher, |_, source| source.is_some_and(|source| !source.claims.is_empty()));
@@ -377,7 +381,8 @@ impl CertificateSync {
             let claims = &self.sources[&connection].claims;
             let awaited_claims =
                 last_heights.iter().filter_map(|&height| claims.get_key_value(&get_interval(height)));
-            let raw_claims = awaited_claims.chain(claims).filter(|entry| entry.1.has_raw);
+            let raw_claims =
+                awaited_claims.chain(claims.iter().filter(|_| !is_reader)).filter(|entry| entry.1.has_raw);
             for interval in Vec::from_iter(raw_claims.take(2 * MAX_ACTIVE_COUNT).map(|entry| *entry.0)) {
                 let active_requests = open_requests.iter().filter(|request| request.is_on_time);
                 if active_requests.clone().count() >= MAX_ACTIVE_COUNT {
@@ -401,7 +406,7 @@ impl CertificateSync {
                     continue;
                 }
                 let source = self.sources.entry(connection).or_default();
-                let open_heights = source.list_open_heights(node, interval);
+                let mut open_heights = source.list_open_heights(node, interval);
                 if open_heights.is_empty() {
                     source.claims.entry(interval).and_modify(|claim| claim.has_raw = false);
                     let held_weight = node.local.certificates.get_weight(interval);
@@ -415,6 +420,10 @@ impl CertificateSync {
                     }
                     self.remove_met_claims(interval, held_weight);
                     fetcher.requests.polls.schedule_poll(Requester::Certificates);
+                    continue;
+                }
+                open_heights.retain(|&height| !is_reader || is_awaited(height));
+                if open_heights.is_empty() {
                     continue;
                 }
                 let heights = draw_heights(

@@ -13,6 +13,7 @@ use rangemap::RangeSet;
 
 use super::attempt::{Attempt, are_holders_slow};
 use super::copy::Copier;
+use super::seal_wait::SealWait;
 use super::stall::StallWatch;
 use super::statements::list_unfetched_indices;
 use super::sync::{find_offered_manifests, request_manifests};
@@ -78,6 +79,7 @@ pub(crate) struct SliceJoin {
     /// The epochs that have a manifest and lack their slice.
     certified_epochs: RangeSet<u64>,
     is_review_due: bool,
+    seal_wait: SealWait,
     has_unheld_id: bool,
     pub(crate) cause: JoinCause,
     /// Set by the caller once the header chain has reached the peers' tip.
@@ -187,6 +189,9 @@ impl SliceJoin {
             )
         };
         self.deferred_epochs.extend(awaited_manifests);
+        let awaited_epoch = self.seal_wait.find_awaited_epoch(node, &mut fetcher.rng);
+        self.deferred_epochs
+            .extend(awaited_epoch.filter(|epoch| missing.contains(epoch)).map(|epoch| epoch..epoch + 1));
         let rebuilt_epochs = subtract_epochs(&missing, &self.deferred_epochs);
         if !is_rebuild_cheap(node, &rebuilt_epochs) {
             if !self.has_failed() {

@@ -7,6 +7,7 @@ mod checks;
 mod copy;
 mod gossip;
 mod join;
+mod seal_wait;
 mod stall;
 mod statements;
 mod sync;

@@ -24,6 +24,7 @@ use crate::fetch::PendingRequest;
 pub(crate) use crate::memory::MAX_OPEN_EPOCHS;
 use crate::memory::get_max_unverified_count;
 use crate::peers::Peering;
+use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
 use crate::state::holders::record_rebuild;
 use crate::state::node::NodeState;
@@ -73,6 +74,7 @@ impl Rebuild {
     pub(crate) fn find_unproven_partial_epoch(&self, node: &NodeState) -> Option<u64> {
         (node.local.iter_partial_raw_epochs())
             .find(|&epoch| self.is_complete(epoch) && node.get_proof(epoch).is_none())
+            .filter(|_| node.local.role != Role::Reader)
     }
 
     /// Whether every symbol of the epoch is verified and in its decoder.

@@ -4,6 +4,9 @@ use crate::protocol::Protocol;
 
 impl Protocol {
     pub(super) fn poll_pruning(&mut self) {
+        if self.is_reader() {
+            return self.pruner.discard_read_epoch(&self.node, &mut self.actions, &self.streams);
+        }
         let Self { node, peering, fetcher, actions, .. } = self;
         let partial_epoch = self.saver.review_decoded_epoch(node, peering, fetcher, &self.rebuild);
         self.pruner.poll(node, actions, &self.rebuild, &self.streams, partial_epoch);

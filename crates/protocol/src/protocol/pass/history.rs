@@ -4,6 +4,9 @@ use crate::protocol::Protocol;
 
 impl Protocol {
     pub(super) fn poll_manifests(&mut self, is_review_due: bool) {
+        if self.is_reader() {
+            return;
+        }
         let Self { node, peering, fetcher, actions, .. } = self;
         self.manifests.poll(node, peering, fetcher, actions, &mut self.slices, is_review_due);
     }
@@ -47,6 +50,9 @@ impl Protocol {
     }
 
     pub(super) fn poll_slices(&mut self) {
+        if self.is_reader() {
+            return;
+        }
         let Self { node, peering, fetcher, actions, .. } = self;
         let is_joining = self.manifests.join.owns_slice_id(node);
         self.slices.poll(node, peering, fetcher, actions, &self.rebuild, is_joining);

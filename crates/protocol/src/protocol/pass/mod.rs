@@ -4,6 +4,7 @@ mod availability;
 mod durability;
 mod history;
 mod peers;
+mod role;
 mod schedule;
 mod selection;
 mod tip;
@@ -34,6 +35,7 @@ impl Protocol {
             return self.run_challenge_pass(epoch);
         }
         if is_review {
+            self.review_role();
             self.review_headers();
             self.review_plan();
         }

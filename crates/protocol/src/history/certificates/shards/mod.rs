@@ -28,6 +28,7 @@ use self::offers::Offers;
 use self::proof::{check_dialability, prepare_proof};
 use crate::fetch::{PendingRequest, Requester};
 use crate::peers::Peering;
+use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
 use crate::wire::certificate_job::{IntervalClaim, IntervalDescription, IntervalReport};
@@ -133,6 +134,7 @@ impl Shards {
         let claims = claims.iter().filter(|&&(interval, claim)| {
             // Without a schedule, only a higher weight suggests that a missing certificate exists.
             claim.has_pruned
+                && node.local.role != Role::Reader
                 && (node.config.certificate_schedule.is_some()
                     || claim.weight > node.local.certificates.get_weight(interval))
                 && has_all_headers(node, interval)

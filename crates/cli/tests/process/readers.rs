@@ -1,0 +1,168 @@
+//! `cistern get` without a node, `--role`, `--cache-limit` and `--monthly-upload-limit`.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::coverage::run_command;
+use crate::support::{RunningNode, Workspace, run_expecting, wait_until};
+
+/// Two sealed epochs and a tail.
+const BLOCK_COUNT: u64 = 300;
+const BODY_BYTES: u64 = 64 << 10;
+
+/// Starts a node that holds `0..block_count` raw.
+fn start_source(workspace: &Workspace, block_count: u64, flags: &str) -> RunningNode {
+    let node = RunningNode::start(workspace.create_node_command(&format!("node --data-dir source {flags}")));
+    assert_eq!(node.post_blocks(workspace.chain.encode_records(0..block_count)).0, 200);
+    node
+}
+
+fn start_reader(workspace: &Workspace, source: &RunningNode, flags: &str) -> RunningNode {
+    let arguments = format!("node --role reader --data-dir reader --peer {} {flags}", source.listen_address);
+    let reader = RunningNode::start(workspace.create_node_command(&arguments));
+    reader.wait_for_status(|status| status["header_height"] == source.get_status()["header_height"]);
+    reader
+}
+
+fn get_byte_count(node: &RunningNode, field: &str) -> u64 {
+    node.get_status()[field].as_u64().unwrap()
+}
+
+fn count_files(workspace: &Workspace, directory: &str) -> usize {
+    fs::read_dir(workspace.get_path(directory)).into_iter().flatten().count()
+}
+
+#[test]
+fn get_reads_and_proves_one_block_without_a_node() {
+    let workspace = Workspace::new(BLOCK_COUNT);
+    let source = start_source(&workspace, BLOCK_COUNT, "");
+    let network = format!("--genesis genesis.toml --peer {}", source.listen_address);
+    let run_get = |arguments: &str, exit_code, cause| {
+        run_expecting(&mut workspace.create_command(&format!("get {arguments} {network}")), exit_code, cause)
+    };
+    for height in [19, 290] {
+        let uploaded_bytes = get_byte_count(&source, "uploaded_bytes");
+        workspace.chain.assert_stream(&run_get(&height.to_string(), 0, ""), height..height + 1);
+        let byte_count = get_byte_count(&source, "uploaded_bytes") - uploaded_bytes;
+        assert!(byte_count < 4 * BODY_BYTES, "{byte_count} bytes for height {height}");
+    }
+    workspace.write_file("proof", run_get("131 --proof --data-dir headers", 0, ""));
+    run_command(&workspace, "verify-proof --genesis genesis.toml --height 131 proof", 0, "");
+    run_get("300 --data-dir headers", 1, "above the known tip");
+    run_get("5 --api 127.0.0.1:1", 2, "cannot be used with");
+    drop(source);
+    run_get("5 --timeout-s 1", 3, "no peer is connected");
+}
+
+#[test]
+fn reader_outputs_from_a_height_and_keeps_no_sealed_block() {
+    let workspace = Workspace::new(400);
+    let source = start_source(&workspace, BLOCK_COUNT, "");
+    let reader = start_reader(&workspace, &source, "--output out --from-height 270");
+    reader.wait_for_status(|status| status["delivered_height"] == BLOCK_COUNT - 1);
+    source.post_blocks(workspace.chain.encode_records(BLOCK_COUNT..400));
+    let status =
+        reader.wait_for_status(|status| status["delivered_height"] == 399 && status["ready"] == true);
+    workspace.chain.assert_stream(&workspace.read_file("out"), 270..400);
+    assert!(status["downloaded_bytes"].as_u64().unwrap() < 200 * BODY_BYTES, "{status}");
+    // Only the log of the unsealed tail remains.
+    wait_until(|| (count_files(&workspace, "reader/raw") == 1).then_some(()));
+    assert_eq!(count_files(&workspace, "reader/slices"), 0);
+    assert_eq!(source.get_json("/v1/peers").1["peers"][0]["is_temporary"], true);
+    assert_eq!(reader.post_blocks(workspace.chain.encode_records(390..400)).0, 503);
+
+    drop(reader);
+    let status = start_reader(&workspace, &source, "").wait_for_status(|status| status["ready"] == true);
+    assert!(status["local_error"].is_null(), "{status}");
+}
+
+#[test]
+fn reader_refuses_a_directory_that_another_role_has_stored_blocks_in() {
+    let workspace = Workspace::new(20);
+    let start_node = |role| workspace.create_node_command(&format!("node --data-dir source --role {role}"));
+    RunningNode::start(start_node("reader")).stop(Signal::TERM);
+    start_source(&workspace, 20, "").stop(Signal::TERM);
+    run_expecting(&mut start_node("reader"), 2, "give a reader a new data directory");
+    run_expecting(start_node("storage").args(["--output", "out"]), 2, "excludes --output");
+}
+
+#[test]
+fn storage_node_acts_as_a_full_one_in_a_network_that_cannot_save() {
+    let workspace = Workspace::new(BLOCK_COUNT);
+    let source = start_source(&workspace, BLOCK_COUNT, "");
+    let arguments = format!("node --role storage --data-dir storage --peer {}", source.listen_address);
+    let node = RunningNode::start(workspace.create_node_command(&arguments));
+    let status = node.wait_for_status(|status| {
+        status["unsaved_epoch_count"] == 2 && status["held_height"] == BLOCK_COUNT - 1
+    });
+    assert_eq!([&status["role"], &status["acting_role"]], ["storage", "full"]);
+}
+
+#[test]
+fn cache_answers_repeated_reads_within_its_limit_and_across_restarts() {
+    let workspace = Workspace::new(BLOCK_COUNT);
+    let source = start_source(&workspace, BLOCK_COUNT, "");
+    let read_blocks = |reader: &RunningNode| {
+        workspace.chain.assert_stream(&reader.get_bytes("/v1/blocks?from=20&until=29"), 20..30);
+        workspace.chain.assert_stream(&reader.get_bytes("/v1/blocks/150"), 150..151);
+    };
+    let reader = start_reader(&workspace, &source, "--cache-limit 1MiB");
+    workspace.chain.assert_stream(&reader.get_bytes("/v1/blocks?from=0&until=9"), 0..10);
+    read_blocks(&reader);
+    // Each record takes 68 KiB.
+    assert_eq!(
+        (count_files(&workspace, "reader/read-cache"), get_byte_count(&reader, "cached_bytes")),
+        (15, 1020 << 10)
+    );
+    drop(reader);
+
+    let damaged_path = format!("reader/read-cache/{}.record", workspace.chain.get_header(25).id);
+    let mut bytes = workspace.read_file(&damaged_path);
+    bytes[1000] ^= 1;
+    workspace.write_file(&damaged_path, bytes);
+    let reader = start_reader(&workspace, &source, "--cache-limit 1MiB");
+    read_blocks(&reader);
+    let byte_count = get_byte_count(&reader, "downloaded_bytes");
+    assert!((BODY_BYTES..5 * BODY_BYTES).contains(&byte_count), "{byte_count} bytes for one damaged block");
+    drop(reader);
+
+    workspace.write_file("reader/read-cache/notes.txt", "not the cache's");
+    start_reader(&workspace, &source, "");
+    assert_eq!(count_files(&workspace, "reader/read-cache"), 1);
+}
+
+#[test]
+fn node_at_its_monthly_upload_limit_serves_nothing_and_is_no_holder_also_after_a_restart() {
+    const LIMIT_BYTES: u64 = 8 << 20;
+    let workspace = Workspace::new(BLOCK_COUNT);
+    let start_limited = |limit_bytes: u64| {
+        let listen = format!("{}:27410", workspace.ip);
+        start_source(
+            &workspace,
+            BLOCK_COUNT,
+            &format!("--listen {listen} --monthly-upload-limit {limit_bytes}"),
+        )
+    };
+    let mut source = start_limited(LIMIT_BYTES);
+    let arguments = format!("node --data-dir joiner --download-limit 4MB/s --peer {}", source.listen_address);
+    let joiner = RunningNode::start(workspace.create_node_command(&arguments));
+    let wait_for_temporary_peer = || {
+        wait_until(|| {
+            let peer = joiner.get_json("/v1/peers").1["peers"].get(0)?.clone();
+            (peer["is_temporary"] == true && peer["header_height"] == BLOCK_COUNT - 1).then_some(peer)
+        })
+    };
+    assert!(wait_for_temporary_peer()["slice_id"].is_null());
+    assert_eq!(source.get_status()["is_upload_paused"], true);
+    source.stop(Signal::TERM);
+
+    let mut source = start_limited(LIMIT_BYTES);
+    wait_for_temporary_peer();
+    let uploaded_bytes = get_byte_count(&source, "monthly_uploaded_bytes");
+    assert!((LIMIT_BYTES / 16 * 15..=LIMIT_BYTES).contains(&uploaded_bytes), "{uploaded_bytes}");
+    source.stop(Signal::TERM);
+
+    let _source = start_limited(10 * LIMIT_BYTES);
+    joiner.wait_for_status(|status| status["held_height"] == BLOCK_COUNT - 1);
+}

@@ -1,0 +1,38 @@
+//! What the roles other than [`Role::Full`] do instead of following and pruning. See `journal/roles.md`.
+
+use crate::protocol::Protocol;
+use crate::state::config::Role;
+use crate::sync::raw_budget::is_kept_raw_by_most_holders;
+
+/// A network that saves its epochs keeps fewer than this many of them unsaved.
+const MAX_UNSAVED_EPOCH_COUNT: u64 = 3;
+
+impl Protocol {
+    pub(super) fn is_reader(&self) -> bool {
+        self.node.local.role == Role::Reader
+    }
+
+    /// Makes a storage node act as a full one while the network cannot save. A wrong decision deletes nothing.
+    pub(super) fn review_role(&mut self) {
+        let Self { node, peering, fetcher, .. } = self;
+        if node.config.role != Role::Storage {
+            return;
+        }
+        let has_few_addresses =
+            peering.count_known_addresses() < node.config.coding.min_saved_slices as usize;
+        let is_network_small =
+            has_few_addresses && (node.local.role == Role::Full || peering.has_finished_discovery());
+        let has_unsaved_epoch = (node.local.get_epoch_count().checked_sub(MAX_UNSAVED_EPOCH_COUNT))
+            .is_some_and(|epoch| {
+                is_kept_raw_by_most_holders(node, fetcher, epoch, |peer| peer.info.is_outbound)
+            });
+        let role = if is_network_small || has_unsaved_epoch { Role::Full } else { Role::Storage };
+        if std::mem::replace(&mut node.local.role, role) != role {
+            tracing::info!(
+                is_network_small,
+                has_unsaved_epoch,
+                "this storage node now acts in the role {role:?}"
+            );
+        }
+    }
+}
