@@ -13,26 +13,13 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use super::context::{Context, HostError};
+use super::job_state::{ArchiveServer, EncodedSlice};
 use crate::archive::Archive;
 use crate::encoding::encode_bodies;
 use crate::worker::Worker;
 
 /// A waiting response would hold an upload slot and look like silence, so the client is told to ask again.
 const BUSY: Refusal = Refusal::Busy { retry_after_ms: 0 };
-
-struct EncodedSlice {
-    droplets: Vec<VerifiedDroplet>,
-    hashes: Vec<u8>,
-}
-
-pub(super) struct ArchiveServer {
-    archive: Arc<Archive>,
-    schedule: Mutex<PassSchedule<Arc<EncodedSlice>>>,
-    pool: BufferPool,
-    pub(super) worker: Worker,
-    is_task_queued: AtomicBool,
-    started_at: Instant,
-}
 
 impl ArchiveServer {
     pub(super) fn new(archive: Arc<Archive>) -> Self {

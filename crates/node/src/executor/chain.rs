@@ -6,62 +6,15 @@ use std::ops::Range;
 use bytes::Bytes;
 use cistern_code::Buffer;
 use cistern_ledger::{
-    BlockId, BlockPin, BodyError, ChainCursor, ChainError, HeaderBatch, VerifiedBody, VerifiedHeaders,
-    verify_batch,
+    BlockId, ChainCursor, ChainError, HeaderBatch, VerifiedBody, VerifiedHeaders, verify_batch,
 };
-use cistern_protocol::peers::ForkEvidence;
-use cistern_protocol::{JobError, LocalError, MAX_HEADERS_PER_REQUEST};
+use cistern_protocol::MAX_HEADERS_PER_REQUEST;
 use cistern_store::StoreError;
 
 use super::Report;
+use super::block_error::BlockError;
 use super::context::Context;
 use crate::fork::{Branch, Certifiers, Fork, allows_handovers, find_probe_height};
-
-/// Why blocks were not stored.
-#[derive(Debug, thiserror::Error)]
-pub(super) enum BlockError {
-    #[error("{0}")]
-    Malformed(String),
-    #[error("the staged headers were discarded: {0}")]
-    Contradicted(ChainError),
-    #[error("cannot stage the headers in the data directory: {0}")]
-    Staging(#[from] std::io::Error),
-    #[error(
-        "the headers are on another branch, and do not show that it contains block {pin}, which the genesis file or \
-         `cistern clear-fork` has pinned"
-    )]
-    ClearedFork { pin: BlockPin, probe_height: Option<u64> },
-    #[error("{reason}")]
-    UncertifiedFork { reason: String, held_headers: Option<Box<ForkEvidence>>, probe_height: u64 },
-    #[error("the verified pieces of a body changed in memory: {0}")]
-    Misassembled(BodyError),
-    #[error(transparent)]
-    Chain(#[from] ChainError),
-    #[error(transparent)]
-    Body(#[from] BodyError),
-    #[error(transparent)]
-    Store(#[from] StoreError),
-}
-
-impl From<BlockError> for JobError {
-    fn from(error: BlockError) -> Self {
-        let message = error.to_string();
-        match error {
-            BlockError::Chain(ChainError::Conflict { .. }) => Self::Conflict(message),
-            BlockError::ClearedFork { probe_height, .. } => Self::ClearedConflict { probe_height },
-            BlockError::Store(StoreError::LostTipConflict { .. }) => {
-                tracing::warn!("{message}");
-                Self::ClearedConflict { probe_height: None }
-            }
-            BlockError::UncertifiedFork { reason, held_headers, probe_height } => {
-                Self::UncertifiedConflict { reason, held_headers, probe_height }
-            }
-            BlockError::Chain(error) if error.is_proven_lie() => Self::Lie(message),
-            BlockError::Malformed(_) | BlockError::Body(_) => Self::Lie(message),
-            _ => Self::Local(LocalError(message)),
-        }
-    }
-}
 
 /// The headers of a batch that the store lacks, starting at its first damaged header if the batch reaches back that far.
 pub(super) struct NewHeaders {

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, Weak};
 
 use cistern_code::{Buffer, BufferPool, DropletId, EpochLayout, LayoutError, MissingSymbolsError};
 use cistern_ledger::{Certificate, ChainCursor, Genesis};
@@ -11,11 +11,7 @@ use cistern_protocol::{Inventory, LocalError, Outcome, RESERVED_EPOCH_COUNT, Sto
 use cistern_store::{Store, StoreError};
 use parking_lot::{Mutex, MutexGuard};
 
-use super::archive::ArchiveServer;
-use super::delivery::Stream;
-use super::pieces::PieceCache;
-use super::schedule::ScheduleState;
-use super::serve::CachedShardResponse;
+use super::job_state::{ArchiveServer, CachedShardResponse, PieceCache, ScheduleState};
 use super::staging::StagedHeaders;
 use super::{ExecutorOptions, Report};
 use crate::archive::ArchiveFault;
@@ -58,6 +54,8 @@ pub(super) enum HostError {
     Output(io::Error),
 }
 
+type RepeatedTask = dyn Fn(&Arc<Context>) + Send;
+
 /// What the protocol was last told.
 struct Published {
     next_height: u64,
@@ -73,8 +71,8 @@ pub(super) struct Context {
     pub(super) pieces: PieceCache,
     /// Whether a ledger has submitted blocks, of which this node may have the only copy.
     pub(super) has_submissions: AtomicBool,
-    /// The stream whose file the maintenance scrubs.
-    pub(super) output_file: Mutex<Weak<Stream>>,
+    /// Starts a step of the scrub of the output file.
+    pub(super) output_scrub: Mutex<Option<Box<RepeatedTask>>>,
     pub(super) pool: BufferPool,
     pub(super) options: ExecutorOptions,
     /// Certificates that were decoded from shards, by interval and height. The protocol decides which stay.
@@ -121,7 +119,7 @@ impl Context {
             submitted_headers: StagedHeaders::default(),
             pieces: PieceCache::default(),
             has_submissions: AtomicBool::default(),
-            output_file: Mutex::default(),
+            output_scrub: Mutex::default(),
             pool,
             options,
             recovered_certificates: Mutex::default(),

@@ -70,7 +70,10 @@ impl Stream {
         if !self.is_regular_file {
             return;
         }
-        *context.output_file.lock() = Arc::downgrade(&self);
+        let stream = Arc::downgrade(&self);
+        *context.output_scrub.lock() = Some(Box::new(move |context| {
+            stream.upgrade().into_iter().for_each(|stream| stream.start_scrub(context))
+        }));
         let stream = Arc::clone(&self);
         context.spawn_task(&self.worker, move |context| stream.run_scan(context));
     }

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use cistern_code::{DropletId, SliceId, SolveResult, VerifiedDroplet};
 use cistern_protocol::{BlockOrigin, Job, JobError, LocalError, Outcome, Request, StreamId};
 
-use super::chain::{self, BlockError};
+use super::block_error::BlockError;
+use super::chain;
 use super::context::{ADDRESS_BOOK_BLOB, Context, HostError};
 use super::decoding::{DecodedSymbols, DecoderTable, EpochDecoder};
 use super::delivery::BodySource;

@@ -82,8 +82,8 @@ pub(super) fn run_maintenance(context: &Arc<Context>, stop_signal: &Receiver<()>
                 context.store.scrub_headers(height..height + HEADERS_PER_TICK),
             );
         }
-        if let Some(stream) = context.output_file.lock().upgrade() {
-            stream.start_scrub(context);
+        if let Some(start_scrub) = &*context.output_scrub.lock() {
+            start_scrub(context);
         }
         if is_recovery_due {
             context.finish_background_task("recovery of unreadable files", context.store.recover_files());

@@ -18,6 +18,7 @@
 //! A thread starts with its first task. `journal/executor-threads.md` has the measurements.
 
 mod archive;
+mod block_error;
 pub(crate) mod certificates;
 mod chain;
 mod context;
@@ -28,6 +29,7 @@ mod delivery;
 mod dispatch;
 mod drain;
 mod header_read;
+mod job_state;
 mod maintenance;
 mod manifest_keys;
 mod manifests;

@@ -1,6 +1,5 @@
 //! Verifies, assembles and serves the pieces of large bodies. A payload is a piece's bytes followed by their proof.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,29 +8,15 @@ use cistern_code::Buffer;
 use cistern_ledger::{BodyError, Header, VerifiedBody};
 use cistern_protocol::{PieceLayout, PieceMask};
 use cistern_store::StoreError;
-use parking_lot::Mutex;
 
-use super::chain::BlockError;
+use super::block_error::BlockError;
 use super::context::Context;
+use super::job_state::{PieceCache, ProvenBody};
 
 /// Covers the bodies of a default epoch, each of which has at most 24 KiB of proofs in the reference ledger.
 const MAX_PROVEN_BODY_COUNT: u64 = 1024;
 /// With little memory it covers only the newest bodies: these, and one more for each MiB of the decode budget.
 const MIN_PROVEN_BODY_COUNT: u64 = 256;
-
-/// The proof of each piece of a stored body.
-struct ProvenBody {
-    header: Header,
-    proofs: Vec<Vec<u8>>,
-}
-
-#[derive(Default)]
-pub(super) struct PieceCache {
-    /// The verified payloads of incomplete bodies, by height and index. The protocol bounds their size.
-    partial_bodies: Mutex<BTreeMap<u64, BTreeMap<u8, Buffer>>>,
-    /// Oldest first.
-    proven_bodies: Mutex<VecDeque<Arc<ProvenBody>>>,
-}
 
 impl PieceCache {
     pub(super) fn discard_pieces(&self, height: u64) {

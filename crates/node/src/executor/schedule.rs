@@ -5,28 +5,10 @@ use std::ops::Range;
 use cistern_code::certificates::{HeightMask, get_interval, get_interval_heights};
 use cistern_protocol::{CertificateOutcome, Outcome};
 use cistern_store::StoreError;
-use parking_lot::Mutex;
 use rangemap::RangeSet;
 
 use super::context::Context;
 use crate::first_hand::{add_first_hand_heights, load_first_hand_heights};
-
-#[derive(Default)]
-pub(super) struct ScheduleState {
-    published: Mutex<PublishedCertificates>,
-    /// The heights that were confirmed since the start. They are recorded together, so that their ranges merge.
-    submitted_heights: Mutex<RangeSet<u64>>,
-    unscheduled_count: Mutex<u64>,
-}
-
-/// What the protocol was last told.
-#[derive(Default)]
-struct PublishedCertificates {
-    /// The intervals below the tip's that had all their certificates, and have not changed since.
-    complete_intervals: RangeSet<u64>,
-    first_missing_height: Option<u64>,
-    has_lost: bool,
-}
 
 impl Context {
     pub(super) fn has_schedule(&self) -> bool {

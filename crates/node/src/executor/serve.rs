@@ -3,7 +3,6 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use cistern_code::certificates::IntervalSummary;
 use cistern_code::{Buffer, KnownSymbol};
 use cistern_protocol::{
     MAX_BODIES_PER_REQUEST, MAX_BODY_BATCH_BYTES, MAX_HEADER_PAYLOAD_BYTES, MAX_HEADERS_PER_REQUEST,
@@ -13,6 +12,7 @@ use cistern_store::StoreError;
 
 use super::certificates::{encode_certificates, encode_index, encode_shards};
 use super::context::Context;
+use super::job_state::CachedShardResponse;
 use super::pieces::read_piece;
 
 /// How long a client waits after a local fault of this node, such as `EMFILE`.
@@ -25,13 +25,6 @@ const MAX_WHOLE_BODY_BYTES: u64 = 2 << 20;
 const MIN_CACHED_EXCESS_BYTES: u64 = 64 << 10;
 /// A response may count toward a proof that the bundle is saved, so its shards must have been read recently.
 const SHARD_RESPONSE_LIFETIME: Duration = Duration::from_secs(5);
-
-/// The last response with the shards of a large file. All nodes ask each other for those before they prune.
-pub(super) struct CachedShardResponse {
-    key: (Range<u64>, Option<u8>, IntervalSummary),
-    read_at: Instant,
-    payload: Vec<u8>,
-}
 
 /// `None` if the data is not held or the request exceeds a limit.
 type ReadResult = Result<Option<Buffer>, StoreError>;

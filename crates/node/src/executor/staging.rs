@@ -9,7 +9,7 @@ use cistern_ledger::{ChainCursor, HeaderBatch, Ledger, VerifiedHeaders, verify_b
 use cistern_store::Store;
 use parking_lot::Mutex;
 
-use super::chain::BlockError;
+use super::block_error::BlockError;
 
 /// Consecutive batches from the first missing header on. Only the chain worker changes them. Never locked during I/O.
 #[derive(Default)]

@@ -18,6 +18,7 @@ mod ready_queue;
 pub(crate) mod receive_buffer;
 mod record;
 mod socket;
+mod socket_option;
 mod tls;
 mod wake_threshold;
 mod writer;

@@ -13,7 +13,7 @@ use rustix::io::ioctl_fionread;
 use socket2::SockRef;
 
 use super::ConnectionError;
-use super::socket::set_integer_option;
+use super::socket_option::set_integer_option;
 
 /// The buffer of a socket that is not accepted yet, or whose handshake has not completed.
 const HANDSHAKE_BUFFER_BYTES: u64 = 4 << 10;

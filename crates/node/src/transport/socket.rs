@@ -2,7 +2,6 @@
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
 use cistern_protocol::memory::SocketBufferLimits;
@@ -11,6 +10,7 @@ use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use super::receive_buffer::{get_retained_bytes, prepare_buffer};
+use super::socket_option::set_integer_option;
 
 /// The kernel ends a connection whose peer acknowledges or accepts nothing for this long.
 const SEND_STALL_TIMEOUT: Duration = Duration::from_secs(120);
@@ -61,19 +61,6 @@ fn bind_source_ip(socket: &TcpSocket, ip: IpAddr, no_port_option: c_int) -> io::
         tracing::debug!("cannot set IP_BIND_ADDRESS_NO_PORT: {error}");
     }
     socket.bind((ip, 0).into())
-}
-
-#[expect(unsafe_code, reason = "neither socket2 nor rustix has SO_RCVLOWAT or IP_BIND_ADDRESS_NO_PORT")]
-pub(super) fn set_integer_option(
-    socket: impl AsFd,
-    level: c_int,
-    name: c_int,
-    value: c_int,
-) -> io::Result<()> {
-    let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
-    // SAFETY: the descriptor is open, and the kernel reads only the `length` bytes of `value`.
-    let result = unsafe { libc::setsockopt(socket.as_fd().as_raw_fd(), level, name, pointer, length) };
-    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
 pub(super) fn configure_stream(stream: &TcpStream, max_unsent_bytes: u32) -> io::Result<()> {

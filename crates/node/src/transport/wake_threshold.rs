@@ -13,11 +13,12 @@ use rustix::io::ioctl_fionread;
 use tokio::time::Instant;
 
 use super::rate_limit::Pause;
-use super::socket::set_integer_option;
+use super::socket_option::set_integer_option;
 
 /// The longest that a received TLS record waits unread. It bounds the delay of progress reports, and of control
-/// frames that pass between the parts of a payload.
-const MAX_WAKE_DELAY: Duration = Duration::from_millis(50);
+/// frames that pass between the parts of a payload. It doubles while a record of the payload takes longer to arrive.
+const MIN_WAKE_DELAY: Duration = Duration::from_millis(50);
+const MAX_WAKE_DELAY: Duration = Duration::from_millis(200);
 
 /// The kernel's default: any byte wakes the node.
 const MIN_THRESHOLD_BYTES: usize = 1;
@@ -26,19 +27,26 @@ const MIN_THRESHOLD_BYTES: usize = 1;
 pub(super) struct WakeThreshold {
     threshold_bytes: usize,
     expiry: Pause,
+    delay: Duration,
 }
 
 impl WakeThreshold {
     pub(super) fn new() -> Self {
-        Self { threshold_bytes: MIN_THRESHOLD_BYTES, expiry: Pause::default() }
+        Self { threshold_bytes: MIN_THRESHOLD_BYTES, expiry: Pause::default(), delay: MIN_WAKE_DELAY }
     }
 
     /// Defers the next wake-up until `byte_count` bytes have arrived. Call it after each read.
     pub(super) fn defer_wake(&mut self, socket: impl AsFd, byte_count: usize) -> io::Result<()> {
-        let threshold_bytes = byte_count.max(MIN_THRESHOLD_BYTES);
+        if byte_count == 0 {
+            self.delay = MIN_WAKE_DELAY;
+        }
+        self.set_threshold(socket, byte_count.max(MIN_THRESHOLD_BYTES))
+    }
+
+    fn set_threshold(&mut self, socket: impl AsFd, threshold_bytes: usize) -> io::Result<()> {
         self.expiry = Pause::default();
         if threshold_bytes > MIN_THRESHOLD_BYTES {
-            self.expiry.extend_until(compute_next_expiry(Instant::now()));
+            self.expiry.extend_until(compute_next_expiry(Instant::now(), self.delay));
         }
         if threshold_bytes != self.threshold_bytes {
             self.threshold_bytes = threshold_bytes;
@@ -60,18 +68,19 @@ impl WakeThreshold {
             if self.threshold_bytes == MIN_THRESHOLD_BYTES
                 || ioctl_fionread(&socket)? >= min_bytes.max(1) as u64
             {
-                return self.defer_wake(socket, 0);
+                return self.set_threshold(socket, MIN_THRESHOLD_BYTES);
             }
-            self.expiry.extend_until(compute_next_expiry(Instant::now()));
+            self.delay = (2 * self.delay).min(MAX_WAKE_DELAY);
+            self.expiry.extend_until(compute_next_expiry(Instant::now(), self.delay));
         }
         Ok(())
     }
 }
 
-/// Returns the next multiple of `MAX_WAKE_DELAY` after `now`. All thresholds expire together, so that one
+/// Returns the next multiple of `delay` after `now`. All thresholds expire together, so that one
 /// wake-up reads from every slow peer.
-fn compute_next_expiry(now: Instant) -> Instant {
+fn compute_next_expiry(now: Instant, delay: Duration) -> Instant {
     static ORIGIN: OnceLock<Instant> = OnceLock::new();
     let elapsed = now.saturating_duration_since(*ORIGIN.get_or_init(|| now));
-    now + MAX_WAKE_DELAY - Duration::from_nanos_u128(elapsed.as_nanos() % MAX_WAKE_DELAY.as_nanos())
+    now + delay - Duration::from_nanos_u128(elapsed.as_nanos() % delay.as_nanos())
 }

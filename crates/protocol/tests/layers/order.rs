@@ -11,11 +11,11 @@ fn list_layers() -> Vec<&'static str> {
     rows.map(parse_identifier).collect()
 }
 
-fn parse_identifier(text: &str) -> &str {
+pub fn parse_identifier(text: &str) -> &str {
     text.split(|character: char| !character.is_alphanumeric() && character != '_').next().unwrap()
 }
 
-fn list_files(path: PathBuf) -> Vec<PathBuf> {
+pub fn list_files(path: PathBuf) -> Vec<PathBuf> {
     if path.is_file() {
         return vec![path];
     }

@@ -10,16 +10,13 @@ use cistern_ledger::{Certificate, Genesis};
 use cistern_store::StoreError;
 
 use super::OutputFault;
-use super::checkpoint::Position;
+use super::checkpoint::{Position, ScheduleHash};
 use super::reader::get_record_bytes;
 use super::scan::{ScanState, Scanner};
 use crate::executor::context::Context;
 use crate::first_hand::load_first_hand_heights;
 
 const BATCH_RECORD_COUNT: u64 = 256;
-
-/// Identifies the schedule by which the records of a file were checked.
-pub(super) type ScheduleHash = [u8; blake3::OUT_LEN];
 
 pub(super) fn hash_schedule(genesis: &Genesis) -> ScheduleHash {
     let table = serde_json::to_vec(&genesis.get_declarations().certificates);

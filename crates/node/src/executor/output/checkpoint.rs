@@ -10,9 +10,11 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::OutputFault;
-use super::certificates::ScheduleHash;
 use crate::executor::context::Context;
 use crate::worker::Worker;
+
+/// Identifies the schedule by which the records of a file were checked.
+pub(super) type ScheduleHash = [u8; blake3::OUT_LEN];
 
 /// The checkpoints of the last output files, newest first.
 const CHECKPOINT_BLOB: &str = "verified-output";

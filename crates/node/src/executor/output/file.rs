@@ -12,8 +12,8 @@ use cistern_protocol::OutputNeeds;
 use cistern_store::Store;
 use rustix::fs::{Advice, fadvise};
 
-use super::certificates::{CertificateCheck, ScheduleHash, hash_schedule};
-use super::checkpoint::{Checkpoint, Checkpointer, FileVersion, Position};
+use super::certificates::{CertificateCheck, hash_schedule};
+use super::checkpoint::{Checkpoint, Checkpointer, FileVersion, Position, ScheduleHash};
 use super::descriptor::DescriptorSink;
 use super::reader::RecordReader;
 use super::scan::{ScanState, Scanner};

@@ -13,7 +13,8 @@ use cistern_store::{Damage, LostData, Store, StoreError};
 
 use self::input::{LocatedRecord, RecordInput};
 use self::next_height::find_needed_height;
-use super::chain::{BlockError, NewHeaders, verify_submitted_headers};
+use super::block_error::BlockError;
+use super::chain::{NewHeaders, verify_submitted_headers};
 use super::context::{Context, HostError};
 
 /// The verified bodies of a group that stay in memory until its headers are stored.
