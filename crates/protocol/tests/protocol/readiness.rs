@@ -385,3 +385,27 @@ fn confirmation_lapses_when_over_40_percent_of_the_drawn_clocks_are_later() {
     follower.advance_time(2 * HOUR_MS);
     assert!(!follower.becomes_ready(None));
 }
+
+#[test]
+fn one_dialed_liar_does_not_veto_a_small_network_whose_other_nodes_have_dialed_in() {
+    let mut follower = start_confirmed_follower();
+    assert!(!follower.meet_peers(20..22, true, HOUR_MS).becomes_ready(None));
+    for index in 10..40 {
+        // The second connection is this node's check that the peer can be dialed.
+        for (connection, is_outbound) in
+            [(ConnectionId((index + 100).into()), false), (ConnectionId(index.into()), true)]
+        {
+            let (key, address) = (PeerKey([index + 108; 32]), get_subnet_address(index + 100));
+            follower
+                .node
+                .handle_event(follower.now, Event::Connected { connection, key, address, is_outbound });
+            if let Some(Event::Received { message, .. }) =
+                list_handshake_events(false).pop().filter(|_| !is_outbound)
+            {
+                follower.node.handle_event(follower.now, Event::Received { connection, message });
+            }
+        }
+        follower.receive_clock(index + 100, follower.true_unix_ms);
+    }
+    assert!(follower.becomes_ready(Some(DialFailure::Rejected)));
+}

@@ -147,6 +147,11 @@ impl PeerClocks {
         is_new
     }
 
+    /// Counts the voters whose key `is_drawn` accepts like peers that this node has dialed.
+    pub(super) fn mark_drawn_voters(&mut self, is_drawn: impl Fn(PeerKey) -> bool) {
+        self.votes.values_mut().for_each(|vote| vote.is_outbound |= is_drawn(vote.key));
+    }
+
     /// Takes the clock that `peer` has just reported for that of the seed at `address`.
     pub(super) fn record_seed_vote(&mut self, now: Now, peer: &PeerInfo, address: SocketAddr) {
         self.seed_votes.retain(|_, vote| vote.is_current(now));

@@ -127,6 +127,13 @@ impl Readiness {
     ) -> bool {
         let now = node.get_time();
         if now >= self.next_review_at {
+            // A node that is connected to every address that it could draw has drawn them all, whichever side dialed.
+            if !self.confirmation.is_current(node.now)
+                && peering.iter_undialed_records().next().is_none()
+                && !peering.has_untried_address()
+            {
+                self.peer_clocks.mark_drawn_voters(|key| peering.is_dialable(key));
+            }
             self.confirmation.review_clock(node, peering, actions, &self.peer_clocks, false);
             self.review_votes(node.now);
             // `check` tests a recorded confirmation again, so its lapse may be recorded later.
