@@ -76,15 +76,17 @@ fn fetch_audit_time(client: &ClientOptions) -> Result<Option<u64>> {
 }
 
 fn format_report(report: &CoverageReport) -> String {
+    let verdict = report.status.coverage_verdict;
     let Some(audit) = &report.audit else {
-        return "no audit has a result yet; --audit runs one now\n".to_owned();
+        return format!("no audit has a result yet; --audit runs one now\ncoverage  {verdict}\n");
     };
     let mut text = format_audit(audit);
     let alarm = report.status.coverage_alarm.as_deref().unwrap_or("none");
     let (min_count, repair_count) = (report.min_saved_slices, report.status.repair_epoch_count);
     let _ = write!(
         text,
-        "alarm     {alarm}\n\
+        "coverage  {verdict}\n\
+         alarm     {alarm}\n\
          margin    live slices minus the {min_count} that the 60% guarantee needs, and minus duplicates\n\
          repaired  {repair_count} of the epochs, by this node\n\n\
          {:>13}  live slices  rarest symbol's holders  margin  basis\n",

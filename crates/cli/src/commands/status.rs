@@ -62,6 +62,7 @@ fn format_status(node: &NodeStatus) -> String {
         ("header height", format_height(status.header_height)),
         ("delivered height", format_height(status.delivered_height)),
         ("saved height", format_height(status.saved_height)),
+        ("coverage", status.coverage.coverage_verdict.to_string()),
     ];
     rows.extend(status.join_plan.as_ref().map(|plan| ("plan", format_plan(plan))));
     rows.extend(status.unavailable_height.map(|height| ("unavailable height", height.to_string())));

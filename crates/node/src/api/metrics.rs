@@ -4,6 +4,7 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use cistern_ledger::HeightOffset;
+use cistern_protocol::coverage::CoverageVerdict;
 use prometheus_client::encoding::{EncodeGaugeValue, EncodeMetric, MetricEncoder};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
@@ -44,6 +45,7 @@ fn create_registry(node: &NodeStatus, offset: HeightOffset) -> Registry {
     let status = &node.protocol;
     let peering = &status.peering;
     let coverage = &status.coverage;
+    let is_safe = (coverage.coverage_verdict != CoverageVerdict::NotChecked).then_some(coverage.coverage_verdict == CoverageVerdict::Safe);
     let gauges = [
         ("ready", "1 if the node is provably within 20 blocks of the tip", Some(status.ready.into())),
         ("header_height", "The newest certified header", status.header_height),
@@ -61,6 +63,7 @@ fn create_registry(node: &NodeStatus, offset: HeightOffset) -> Registry {
         ("unsaved_epochs", "Sealed epochs kept raw until they are saved", Some(status.unsaved_epoch_count)),
         ("repair_epochs", "Epochs of which the node holds repair droplets", Some(coverage.repair_epoch_count)),
         ("live_slices", "Verified distinct slices of the least covered epoch", coverage.live_slice_count.map(u64::from)),
+        ("coverage_safe", "1 if the latest audit found history safe, 0 if at risk", is_safe.map(u64::from)),
         ("coverage_alarm", "1 while the latest audit shows low coverage", Some(coverage.coverage_alarm.is_some().into())),
         ("sealed_bytes", "Body bytes in sealed epochs", Some(status.sealed_bytes)),
         ("remaining_bytes", "Body bytes in sealed epochs that are still to fetch", Some(status.remaining_bytes)),

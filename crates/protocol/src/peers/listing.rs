@@ -52,6 +52,13 @@ pub struct PeerSummary {
 }
 
 impl Peering {
+    /// The address at which peers count this node as a holder, if they do.
+    pub(crate) fn find_holder_ip(&self) -> Option<IpAddr> {
+        let is_temporary = self.config.is_temporary || self.is_leaving || self.is_upload_paused();
+        let address = self.reachability.get_address().filter(|_| self.is_node_dialable() && !is_temporary)?;
+        Some(address.ip())
+    }
+
     pub(crate) fn count_known_addresses(&self) -> usize {
         self.book.len()
     }

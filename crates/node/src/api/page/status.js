@@ -253,6 +253,7 @@ function renderCoverage(status) {
   const prefix = report.audit?.has_reached_target ? "At least " : "";
   let headline = `${prefix}${status.live_slice_count} live slices, margin ${formatMargin(status.coverage_margin)}`;
   if (status.live_slice_count === null) headline = report.audit ? "All audited epochs are held raw" : "No audit yet";
+  setText("coverage-verdict", { safe: "Safe", at_risk: "At risk", not_checked: "Not checked yet" }[status.coverage_verdict]);
   setText("coverage-headline", headline);
   setText("coverage-summary", describeAudit(report));
   getElement("coverage-figure").hidden = report.rows.length === 0;

@@ -29,6 +29,7 @@ export interface Status {
   audit_count: number;
   live_slice_count: number | null;
   coverage_margin: number | null;
+  coverage_verdict: "safe" | "at_risk" | "not_checked";
   coverage_alarm: string | null;
   repair_epoch_count: number;
   sealed_bytes: number;

@@ -447,20 +447,36 @@ impl Audit {
         let mut holders: Vec<Holder> = candidates.clone().map(describe_candidate).collect();
         let (candidate_count, all_epochs) = (holders.len(), RangeSet::from_iter(Some(0..self.epoch_count)));
         holders.extend(self.congested_holders.list_holders(node, peering));
+        let peer_count = holders.len();
+        // Every other node counts this one, so its verdict would else differ from theirs.
+        let own_ip = peering.find_holder_ip().filter(|_| !node.is_provisional());
+        holders.extend(
+            own_ip
+                .map(|ip| Holder { slice: node.slice, ip, response: Response::Verified })
+                .filter(|_| node.local.has_slice(self.epoch)),
+        );
         let rule = node.config.get_saved_rule();
         let mut tallies = rule.list_contributions(&holders);
+        let own_terms = tallies
+            .split_off(peer_count)
+            .into_iter()
+            .map(|tally| (&node.local.get_inventory().slice_epochs, tally));
         // An audit deletes nothing and confirms no former peer, so an expired announcement must not raise the alarm.
         let reached_peers = peering.iter_reached_peers(node.now, self.epoch);
         holders.extend(
             (reached_peers.filter(|peer| !self.keys.contains(&peer.record.key)))
                 .map(|peer| describe_reached_peer(&peer, peer.is_announced)),
         );
-        tallies.push(rule.count_excess(&holders, tallies.iter().map(|tally| tally.duplicate_count).sum()));
+        let contributions = tallies.iter().copied().chain(own_terms.clone().map(|term| term.1));
+        tallies.push(rule.count_excess(&holders, contributions.map(|tally| tally.duplicate_count).sum()));
         let congested_terms =
             tallies.split_off(candidate_count).into_iter().map(|tally| (&all_epochs, tally));
         let terms = candidates.zip(tallies);
         let counted = terms.clone().filter(|(_, tally)| tally.verified_count > 0);
-        let terms = terms.map(|(candidate, tally)| (&candidate.live.epochs, tally)).chain(congested_terms);
+        let terms = terms
+            .map(|(candidate, tally)| (&candidate.live.epochs, tally))
+            .chain(congested_terms)
+            .chain(own_terms);
         (sum_overlaps(terms, self.epoch_count), counted.map(|(candidate, _)| &candidate.live).collect())
     }
 

@@ -18,7 +18,8 @@ use rangemap::RangeSet;
 
 pub use policy::*;
 pub use report::{
-    AuditSummary, CoverageReport, CoverageRow, CoverageSnapshot, CoverageStatus, MAX_COVERAGE_ROW_COUNT,
+    AuditSummary, CoverageReport, CoverageRow, CoverageSnapshot, CoverageStatus, CoverageVerdict,
+    MAX_COVERAGE_ROW_COUNT,
 };
 
 pub use crate::state::config::CoverageConfig;
@@ -38,7 +39,6 @@ use crate::history::rebuild::Rebuild;
 use crate::history::streams::Streams;
 use crate::peers::Peering;
 use crate::saved_rule::{Tally, Verdict};
-use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
 use crate::state::holders::is_limited_by_subnet_cap;
 use crate::state::node::NodeState;
@@ -212,8 +212,7 @@ impl Coverage {
         } else if self.is_join_waiting && self.requested_audit.is_some() && !self.is_running() {
             self.start_audit(node, fetcher, AuditKind::Sampling);
         } else if !needs.is_any_urgent(&needs.raw_epochs) && !self.is_running() && lacks_only_idle_slices {
-            let due_kind =
-                self.schedule.poll_due(node, peering, fetcher).filter(|_| node.local.role != Role::Reader);
+            let due_kind = self.schedule.poll_due(node, peering, fetcher);
             match self.requested_audit.map(|_| AuditKind::Sampling).or(due_kind) {
                 Some(kind) => self.start_audit(node, fetcher, kind),
                 None => self.repairer.start_repair(node, fetcher),
@@ -465,7 +464,7 @@ impl Coverage {
             AuditKind::Sampling => {
                 format!("{verified_count} verified distinct slices of {claimed_count} claimed")
             }
-            AuditKind::Census => format!("{claimed_count} distinct slices on other nodes"),
+            AuditKind::Census => format!("{claimed_count} distinct slices on dialable nodes"),
         };
         let comparison = match tally.get_verdict(coding) {
             Verdict::NotSaved => format!("fewer than the {required_count} that the 60% guarantee needs"),
@@ -478,10 +477,28 @@ impl Coverage {
         Some(if self.is_limited_by_subnet_cap { format!("{alarm}; {SUBNET_CAP_CAUSE}") } else { alarm })
     }
 
+    /// Applies the rule for "saved" to the least covered epoch, as `cistern verify` does to each.
+    fn get_verdict(&self, node: &NodeState) -> CoverageVerdict {
+        let alarm_tally = self.alarm.as_ref().and_then(|(tallies, _)| find_lowest_coded(node, tallies));
+        // Where every epoch is raw, the audited one shows whether the network could save it.
+        let audited_tally = self.result.as_ref().and_then(|result| result.tallies.get(&result.summary.epoch));
+        let tally =
+            alarm_tally.or(self.find_lowest_epoch(node)).map(|(_, tally)| tally).or(audited_tally.copied());
+        match tally.map(|tally| tally.get_verdict(&node.config.coding)) {
+            Some(Verdict::Saved) => CoverageVerdict::Safe,
+            Some(Verdict::NotSaved) => CoverageVerdict::AtRisk,
+            Some(Verdict::Unknown) if self.schedule.is_shortfall_persistent(node.get_time()) => {
+                CoverageVerdict::AtRisk
+            }
+            Some(Verdict::Unknown) | None => CoverageVerdict::NotChecked,
+        }
+    }
+
     pub(crate) fn get_status(&self, node: &NodeState) -> CoverageStatus {
         let tally = self.find_lowest_epoch(node).map(|(_, tally)| tally);
         let repair_epochs = node.local.get_inventory().repair_epochs.iter();
         CoverageStatus {
+            coverage_verdict: self.get_verdict(node),
             audit_count: self.audit_count,
             is_auditing: self.audit.is_some() || self.requested_audit.is_some(),
             live_slice_count: tally.map(|tally| tally.verified_count),

@@ -13,9 +13,35 @@ use crate::state::node::NodeState;
 /// A report on more epochs than this has one row for several of them.
 pub const MAX_COVERAGE_ROW_COUNT: u64 = 256;
 
+/// Whether sealed history survives the loss of any 40% of its holders.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CoverageVerdict {
+    /// Enough holders have passed a check.
+    Safe,
+    /// Too few holders exist, or too few pass.
+    AtRisk,
+    /// No check has had a conclusive result.
+    #[default]
+    NotChecked,
+}
+
+impl std::fmt::Display for CoverageVerdict {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(match self {
+            Self::Safe => "safe",
+            Self::AtRisk => "at risk",
+            Self::NotChecked => "not checked yet",
+        })
+    }
+}
+
 /// The state of audit and repair.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct CoverageStatus {
+    /// The result of the latest audit for the least covered epoch.
+    #[serde(default)]
+    pub coverage_verdict: CoverageVerdict,
     /// The audits that have ended since the node started, with or without a result.
     pub audit_count: u64,
     /// Whether an audit is running, or was requested and waits.

@@ -15,6 +15,7 @@ use rangemap::RangeSet;
 
 use super::audit::Audit;
 use crate::peers::Peering;
+use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
 
@@ -214,8 +215,12 @@ pub(super) fn iter_unconfirmed_epochs(node: &NodeState) -> impl Iterator<Item = 
     unsaved.into_iter().flat_map(|epochs| local.get_complete_raw_epochs().gaps(&epochs).collect::<Vec<_>>())
 }
 
-/// Archived epochs need none: their archive challenges the holders, and retracts its statement once they suffice.
+/// Archived epochs need none: their archive challenges the holders, and retracts its statement once they suffice. A storage
+/// node gets every epoch without its bodies, and would download 40% of each for its audit.
 fn needs_early_audit(node: &NodeState) -> bool {
+    if node.local.role != Role::Full {
+        return false;
+    }
     let mut unconfirmed_epochs = RangeSet::from_iter(iter_unconfirmed_epochs(node));
     node.list_archived_epochs().into_iter().for_each(|epochs| unconfirmed_epochs.remove(epochs));
     let epoch_count: u64 = unconfirmed_epochs.iter().map(|epochs| epochs.end - epochs.start).sum();
@@ -229,6 +234,9 @@ fn can_confirm_epochs(node: &NodeState, peering: &Peering) -> bool {
 }
 
 fn draw_periodic_time(node: &NodeState, fetcher: &mut Fetcher, factors: Range<f64>) -> Duration {
+    if node.config.role == Role::Reader {
+        return Duration::MAX;
+    }
     node.get_time() + node.config.coverage.audit_interval.mul_f64(fetcher.rng.random_range(factors))
 }
 

@@ -3,13 +3,13 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use cistern_protocol::coverage::CoverageStatus;
+use cistern_protocol::coverage::{CoverageStatus, CoverageVerdict};
 use cistern_protocol::{Announcement, DialFailure, Event, Inventory, StreamId};
 
 use super::network::Behavior::*;
 use super::network::*;
 use super::reached_peers::add_advertised_peer;
-use crate::common::{STEP, create_stored_state, receive_announcement};
+use crate::common::{STEP, create_stored_state, list_peer_handshake_events, receive_announcement};
 
 fn create_importer() -> Network {
     Network::new(1, create_inventory(0..0))
@@ -19,10 +19,25 @@ fn create_importer() -> Network {
 fn the_only_holder_of_an_imported_history_raises_the_alarm_until_it_is_saved() {
     let mut network = create_importer();
     let alarm = network.run_for(12).get_status().coverage.coverage_alarm;
-    assert!(alarm.is_some_and(|alarm| alarm.starts_with("epoch 0 has 0 distinct slices on other nodes")));
+    assert!(alarm.is_some_and(|alarm| alarm.starts_with("epoch 0 has 0 distinct slices on dialable nodes")));
     network.protocol.request_audit(None);
     let status = network.add_holders(0..10, Honest).run_for(10).get_status();
     assert_eq!((status.coverage.coverage_alarm, status.saved_height), (None, Some(1)));
+}
+
+#[test]
+fn verdict_counts_the_own_slice_only_of_a_dialable_node() {
+    for (is_dialable, expected) in [(false, CoverageVerdict::AtRisk), (true, CoverageVerdict::Safe)] {
+        let mut network = create_importer();
+        assert_eq!(network.get_status().coverage.coverage_verdict, CoverageVerdict::NotChecked);
+        network.add_holders(0..MIN_SAVED_SLICES - 1, Honest);
+        for event in list_peer_handshake_events(200, !is_dialable) {
+            network.protocol.handle_event(crate::common::get_clocks(Duration::ZERO), event);
+        }
+        network.protocol.request_audit(None);
+        let coverage = network.run_for(60).get_status().coverage;
+        assert_eq!(coverage.coverage_verdict, expected, "{coverage:?}");
+    }
 }
 
 #[test]
