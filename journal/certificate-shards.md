@@ -36,7 +36,7 @@ None of these was built. The numbers are arithmetic for 27,000 intervals of 1.7 
 ## Costs and wrong guesses
 
 - A joiner moves up to 400 shards of an interval instead of 96: 290 GB instead of 70. It also writes each bundle raw once. Signed
-  roots of bundles would replace both by one shard, and are not built.
+  roots of bundles [replace both by one shard](bundle-roots.md).
 - The code was expected to shrink, and grew from 1,130 lines to 1,370. The sampling vote, the two kinds of offers and the renewal of
   timeouts went; the audit and the second request for dropped data are new.
 - A request now names one interval instead of up to 16, so small shards take more messages.

@@ -80,6 +80,11 @@ pub(crate) struct NodeOptions {
     #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "true", value_name = "BOOL")]
     full_rebuild: Option<bool>,
 
+    /// After a slice join, download and verify all history at this mean rate, such as `10Mbit/s`; it resumes after a
+    /// restart [default: none]
+    #[arg(long, value_name = "RATE")]
+    verify_history: Option<Rate>,
+
     /// Serve history and any slice from these block streams, which are in chain order and are never changed
     #[arg(long = "archive", value_name = "FILE", num_args = 1.., value_parser = create_path_parser())]
     #[serde(alias = "archive")]
@@ -293,6 +298,7 @@ impl NodeOptions {
             is_full_rebuild: self
                 .join
                 .map_or(self.full_rebuild == Some(true), |mode| mode == JoinMode::Rebuild),
+            history_verification_rate: self.verify_history.map(|rate| rate.bytes_per_s),
             requires_slice_copy: self.join == Some(JoinMode::Slice),
             allows_missing_certificates: self.allow_missing_certificates.unwrap_or(false),
             trusts_clock: self.trust_clock.unwrap_or(false),

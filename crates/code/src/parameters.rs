@@ -5,7 +5,7 @@ use crate::{MAX_MANIFEST_BYTES, SLICE_DROPLET_COUNT, SLICE_HASH_BYTES, get_max_s
 use cistern_ledger::{CodingParameters, Genesis};
 
 /// A node stores at most this share of sealed history, in thousandths.
-const STORAGE_CAP_PER_MILLE: u64 = 15;
+pub const STORAGE_CAP_PER_MILLE: u64 = 15;
 /// A symbol is held in memory and sent in one frame.
 const MAX_SYMBOL_BYTES: u64 = 256 << 20;
 const DISK_BLOCK_BYTES: u64 = 4096;

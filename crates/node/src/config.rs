@@ -77,6 +77,10 @@ pub struct NodeConfig {
     /// Whether to wait for manifests and holders where the node would else download all history. It is off because a
     /// network loses its slice ids if no joiner mints one. Turn it on for a metered link (`journal/provisional-copy.md`).
     pub requires_slice_copy: bool,
+    /// The bytes of history a second at which a node that has joined verifies what it has copied, until it has the
+    /// assurance of a rebuild. It is off because it downloads all history, 85 times the slice. Turn it on where that
+    /// traffic is free (`journal/provisional-copy.md`).
+    pub history_verification_rate: Option<NonZeroU64>,
     /// Whether the node fetches only what the `join_plan` of its status needs. It counts as no holder.
     pub is_dry_run: bool,
     /// Whether the process exits once it has its blocks, as `cistern rebuild` does. Peers then count it as no holder.
@@ -131,6 +135,7 @@ impl NodeConfig {
             allowed_scopes: Vec::new(),
             is_full_rebuild: false,
             requires_slice_copy: false,
+            history_verification_rate: None,
             is_dry_run: false,
             is_temporary: false,
             allows_missing_certificates: false,
@@ -293,6 +298,8 @@ impl NodeConfig {
                 requires_copy: self.requires_slice_copy,
                 is_dry_run: self.is_dry_run,
                 free_disk_bytes: None,
+                verification_bytes_per_s: self.history_verification_rate,
+                is_signer: !self.manifest_signers.is_empty(),
             },
             allows_missing_certificates: self.allows_missing_certificates,
             random_seed: rand::random(),

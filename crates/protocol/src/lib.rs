@@ -18,6 +18,7 @@
 //! | `witnesses` | How peers are counted |
 //! | `address` | Scopes and subnets of IP addresses |
 //! | `memory` | Memory budgets |
+//! | `ranges` | Sets of ranges |
 
 mod address;
 mod durability;
@@ -27,6 +28,7 @@ mod loss_bound;
 pub mod memory;
 pub mod peers;
 mod protocol;
+mod ranges;
 mod saved_rule;
 mod serve;
 mod state;

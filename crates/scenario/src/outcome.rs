@@ -27,6 +27,8 @@ pub struct FinishedNode<'a> {
     pub is_left_down: bool,
     /// The size of the data directory without raw blocks.
     pub coded_directory_bytes: u64,
+    /// The certificates of which it holds a shard, and whose signatures it has not verified.
+    pub copied_certificate_count: u64,
     /// The number of stored droplets that were compared.
     pub checked_droplet_count: usize,
     /// The number of honest nodes' keys that the node banned.
@@ -49,6 +51,7 @@ impl<'a> FinishedNode<'a> {
             totals: Totals { downloaded_bytes: u64::MAX, ..Totals::default() },
             is_left_down: false,
             coded_directory_bytes: 0,
+            copied_certificate_count: 0,
             checked_droplet_count: 0,
             honest_banned_count: 0,
             liar_banned_count: 0,

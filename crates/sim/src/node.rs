@@ -8,7 +8,9 @@ use std::time::Duration;
 use cistern_code::SliceId;
 use cistern_protocol::memory::MemoryBudget;
 use cistern_protocol::peers::PeeringConfig;
-use cistern_protocol::{Action, Config, Event, Now, Outcome, PeerKey, Protocol, Status, StreamId};
+use cistern_protocol::{
+    Action, Config, Event, JoinConfig, Now, Outcome, PeerKey, Protocol, Status, StreamId,
+};
 use cistern_scenario::checks::ViolationKind;
 use cistern_scenario::liar::hide_slice;
 use cistern_scenario::plan::NodePlan;
@@ -366,7 +368,10 @@ impl Node {
             trusts_clock: plan.group.trust_clock,
             is_full_rebuild: plan.is_rebuilding(),
             certificate_schedule: Some(world.chain.schedule.clone()),
-            join: Default::default(),
+            join: JoinConfig {
+                verification_bytes_per_s: plan.group.get_verification_bytes_per_s(),
+                ..Default::default()
+            },
             allows_missing_certificates: false,
             read_budget_bytes: budget.read_bytes,
             decode_budget_bytes: budget.decode_bytes,

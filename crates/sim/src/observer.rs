@@ -36,6 +36,8 @@ pub enum Milestone {
     Ready,
     /// It has reported a `saved_height`.
     Saved,
+    /// It has been ready with every body verified.
+    Verified,
 }
 
 #[derive(Default)]
@@ -172,6 +174,9 @@ impl Observer {
         {
             let time_left_s = status.join_plan.as_ref().and_then(|plan| plan.time_left_s);
             self.estimates_s.push((elapsed_s, time_left_s.unwrap_or(0) as f64));
+        }
+        if status.ready && status.history_verified {
+            self.record_milestone(now_ns, Milestone::Verified);
         }
         if status.saved_height.is_some() {
             self.record_milestone(now_ns, Milestone::Saved);

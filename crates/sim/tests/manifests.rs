@@ -103,6 +103,23 @@ fn liars_that_serve_one_epoch_cause_another_draw_and_no_rebuild() {
 }
 
 #[test]
+fn joiner_verifies_history_at_its_rate_after_it_is_ready_and_resumes_after_a_restart() {
+    let network = (NETWORK.replace("count = 9", "count = 1\nverify_history_mbit = 60"))
+        .replace("manifests = true", "manifest_key_count = 3")
+        .replace("downlink_mbit = 50", "downlink_mbit = 500");
+    let restart = "[[event]]\nat_s = 20\naction = 'restart'\ngroup = 'newcomer'";
+    let report = run_scenario(
+        &format!("duration_s = 50{network}behaviors = [{{ kind = 'corrupt' }}]\n{restart}"),
+        &[],
+    );
+    let milestones_s = &report.profiles["newcomer"].milestones_s;
+    let [ready_s, verified_s] =
+        [Milestone::Ready, Milestone::Verified].map(|name| milestones_s[name].unwrap().max);
+    // Each of the four epochs takes 9 s at that rate, and the wait of one is lost in the restart.
+    assert!(ready_s < 10.0 && (18.0..40.0).contains(&(verified_s - ready_s)), "{report}");
+}
+
+#[test]
 fn time_left_is_within_a_quarter_after_the_first_fifth_of_a_join() {
     for (join, downlink_mbit, signers) in [
         ("slice", 1, "manifests = true"),

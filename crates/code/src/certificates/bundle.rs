@@ -13,12 +13,13 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use cistern_ledger::{CHECKPOINT_INTERVAL, Certificate};
+use cistern_ledger::{BlockId, CHECKPOINT_INTERVAL, Certificate, CodingParameters};
 use parking_lot::Mutex;
 use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
 use serde::{Deserialize, Serialize};
 
 use super::{HeightMask, get_interval};
+use crate::{SLICE_DROPLET_COUNT, SliceId};
 
 /// The number of distinct shards that recover a bundle.
 pub const DATA_SHARD_COUNT: usize = 64;
@@ -33,6 +34,47 @@ const MAX_ENTRY_OVERHEAD_BYTES: u64 = 21;
 
 /// Commits to the heights and to every shard of a bundle.
 pub type BundleRoot = [u8; 32];
+
+/// Returns what manifest keys sign for the bundle with `root`, given the id of the last block of its interval.
+pub fn compute_bundle_digest(root: &BundleRoot, last_block_id: BlockId) -> [u8; 32] {
+    blake3::derive_key("cistern bundle digest v1", &[*root, last_block_id.0].concat())
+}
+
+/// The indices of the shards that the holders of one slice keep: those that are congruent to its id.
+///
+/// If a joiner copied any index, its sources could make all nodes converge on one. Tied to the slice id, the shards are
+/// at least as distinct as the slices.
+#[derive(Clone, Copy, Debug)]
+pub struct ShardIndices {
+    modulus: usize,
+    remainder: usize,
+}
+
+impl ShardIndices {
+    /// Every index.
+    pub const ALL: Self = Self { modulus: 1, remainder: 0 };
+
+    /// Returns `None` unless the slices that rebuild an epoch imply [`DATA_SHARD_COUNT`] indices. Each node then draws
+    /// among all, and copies no shard.
+    pub fn from_slice(coding: &CodingParameters, slice: SliceId) -> Option<Self> {
+        let (slice_count, modulus) =
+            (coding.slice_count as usize, SHARD_COUNT.min(coding.slice_count as usize));
+        let needed_slice_count = usize::from(coding.symbol_count) / SLICE_DROPLET_COUNT as usize;
+        (needed_slice_count.min(slice_count) >= DATA_SHARD_COUNT * slice_count.div_ceil(SHARD_COUNT).max(1))
+            .then(|| Self { modulus, remainder: slice as usize % modulus })
+    }
+
+    /// Returns whether the index of `shard` is one of these.
+    pub fn contains(self, shard: &CertificateShard) -> bool {
+        shard.get_index() % self.modulus == self.remainder
+    }
+
+    /// Returns the index that `random_value` selects.
+    pub fn select_index(self, random_value: u16) -> u16 {
+        let index_count = (SHARD_COUNT - self.remainder).div_ceil(self.modulus);
+        (self.remainder + usize::from(random_value) % index_count * self.modulus) as u16
+    }
+}
 
 /// One node's part of a bundle.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -139,21 +181,27 @@ impl CertificateBundle {
 
     /// Returns the shard at `index` modulo the number of shards.
     pub fn create_shard(&self, index: u16) -> CertificateShard {
-        let index = usize::from(index) % SHARD_COUNT;
-        let mut data = Vec::with_capacity(self.bytes.len() / DATA_SHARD_COUNT);
-        encode_stripes(&self.bytes, |stripe_index, stripe| {
-            if stripe_index == index {
-                data.extend_from_slice(stripe);
-            }
+        self.create_shards([index]).remove(0)
+    }
+
+    /// Returns the distinct shards at `indices` in ascending order, for the cost of one.
+    pub fn create_shards(&self, indices: impl IntoIterator<Item = u16>) -> Vec<CertificateShard> {
+        let create_entry = |index| {
+            (usize::from(index) % SHARD_COUNT, Vec::with_capacity(self.bytes.len() / DATA_SHARD_COUNT))
+        };
+        let mut shards = BTreeMap::from_iter(indices.into_iter().map(create_entry));
+        encode_stripes(&self.bytes, |index, stripe| {
+            _ = shards.entry(index).and_modify(|data| data.extend_from_slice(stripe))
         });
-        CertificateShard {
+        let create_shard = |(index, data): (usize, Vec<u8>)| CertificateShard {
             heights: self.get_heights(),
             index: index as u16,
             data: data.into(),
             merkle_path: Box::new(std::array::from_fn(|level| {
                 self.tree[((SHARD_COUNT + index) >> level) ^ 1]
             })),
-        }
+        };
+        shards.into_iter().map(create_shard).collect()
     }
 }
 

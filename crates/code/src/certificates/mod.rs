@@ -10,7 +10,10 @@ use std::ops::{BitOr, Not, Range, Sub};
 use cistern_ledger::CHECKPOINT_INTERVAL;
 use serde::{Deserialize, Serialize};
 
-pub use self::bundle::{BundleRoot, CertificateBundle, CertificateShard, DATA_SHARD_COUNT, InvalidBundle};
+pub use self::bundle::{
+    BundleRoot, CertificateBundle, CertificateShard, DATA_SHARD_COUNT, InvalidBundle, ShardIndices,
+    compute_bundle_digest,
+};
 
 /// Nodes merge the bundles of an interval instead of pruning for more than this many. Older releases use only so many
 /// shards of a response, but may have stored more.

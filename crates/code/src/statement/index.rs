@@ -57,6 +57,18 @@ pub struct Refutation {
     pub slice: SliceId,
 }
 
+impl Refutation {
+    /// Stands for a false bundle of certificates. No chain has such a slice, so no peer checks its report.
+    pub fn from_interval(interval: u64) -> Self {
+        Self { epoch: interval, slice: SliceId::MAX }
+    }
+
+    /// Returns the argument of [`from_interval`](Self::from_interval).
+    pub fn get_interval(self) -> Option<u64> {
+        (self.slice == SliceId::MAX).then_some(self.epoch)
+    }
+}
+
 /// A summary of the stored statements. Its size depends on the keys and on gaps, not on the length of history.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct StatementIndex {

@@ -9,7 +9,7 @@ use cistern_code::certificates::{
 };
 use cistern_ledger::Certificate;
 use cistern_protocol::{
-    BundleRetention, CertificateJob, CertificateOutcome, CertificateResponse, IntervalClaim,
+    BundleRetention, CertificateJob, CertificateOutcome, CertificateResponse, ConnectionId, IntervalClaim,
     IntervalDescription, IntervalReport, JobError, LocalError, MAX_CERTIFICATE_PAYLOAD_BYTES,
     MAX_SHARD_PAYLOAD_BYTES, Outcome, Request, ShardSet,
 };
@@ -137,7 +137,7 @@ pub(crate) fn run_store_job(store: &Store, job: CertificateJob) -> Option<Certif
                 match recover_bundle(store, interval, &shard_set) {
                     Ok(recovered) => certificates.extend(recovered),
                     Err(JobError::Local(error)) => return Err(error),
-                    Err(_) => liars.extend(shard_set.sources),
+                    Err(_) => liars.extend(blame_false_bundle(store, interval, shard_set)?),
                 }
                 Ok(())
             });
@@ -322,6 +322,9 @@ fn check_shards(
             "sent a shard that is too long for the certificates of interval {interval}"
         )));
     }
+    for shard in &shards {
+        store.write_copied_shard(interval, shard).map_err(classify_error)?;
+    }
     let shards = shards.into_iter().map(|shard| (shard.compute_root(), shard));
     Ok(IntervalReport {
         raw_heights: if passes_sample_check { raw_heights } else { HeightMask::default() },
@@ -356,15 +359,33 @@ fn recover_bundle(
     let result = match shard_set.retention {
         BundleRetention::None => verify_bundle().map(drop),
         BundleRetention::Raw => {
-            verify_bundle().and_then(|verified| store.write_certificates(&verified)).map(drop)
+            verify_bundle().and_then(|verified| match store.write_attested_bundle(interval, &bundle)? {
+                true => Ok(()),
+                false => store.write_certificates(&verified).map(drop),
+            })
         }
         BundleRetention::Shard => store.prune_certificates(interval, &bundle),
     };
     result.map_err(classify_error)?;
+    store.mark_bundle_verified(interval, &bundle);
     // No summary lists a checkpoint or a handover, so a bundle with one would look like progress in every interval.
     let held = store.get_interval_summary(interval);
     let is_held = (bundle.get_heights() - held.raw_heights - held.coded_heights).is_empty();
     Ok(if is_held { bundle.certificates } else { BTreeMap::new() })
+}
+
+/// Returns the liars. If manifest keys have signed the bundle, they are to blame, and the sources may have copied it.
+fn blame_false_bundle(
+    store: &Store,
+    interval: u64,
+    shard_set: ShardSet,
+) -> Result<Vec<ConnectionId>, LocalError> {
+    let is_signed = shard_set
+        .shards
+        .first()
+        .map_or(Ok(false), |shard| store.refute_bundle(interval, &shard.compute_root()));
+    let is_signed = is_signed.map_err(|error| LocalError(error.to_string()))?;
+    Ok(if is_signed { Vec::new() } else { shard_set.sources })
 }
 
 fn classify_error(error: StoreError) -> JobError {

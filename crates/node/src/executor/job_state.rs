@@ -59,6 +59,7 @@ pub(super) struct PublishedCertificates {
     pub(super) complete_intervals: RangeSet<u64>,
     pub(super) first_missing_height: Option<u64>,
     pub(super) has_lost: bool,
+    pub(super) verified_bundles: RangeSet<u64>,
 }
 
 /// The last response with the shards of a large file. All nodes ask each other for those before they prune.

@@ -31,6 +31,11 @@ impl Context {
         if has_lost && !had_lost {
             self.report_certificates(CertificateOutcome::LossChanged { has_lost });
         }
+        let verified_bundles = self.store.get_verified_bundles();
+        if verified_bundles != published.verified_bundles {
+            published.verified_bundles.clone_from(&verified_bundles);
+            self.report_certificates(CertificateOutcome::BundlesVerified(verified_bundles));
+        }
         if !summaries.is_empty() {
             self.report_certificates(CertificateOutcome::Changed(summaries));
         }

@@ -1,4 +1,4 @@
-//! Signs manifests with the node's manifest keys, on a thread of its own.
+//! Signs manifests and bundle roots with the node's manifest keys, on a thread of its own.
 //!
 //! What remains to be signed follows from the store, so a restart needs no record of progress. Raw epochs go first,
 //! since they are about to be pruned, then those of the archive. An epoch that is in neither and has no manifest is
@@ -225,7 +225,18 @@ impl Signer {
             publisher.retract_entries(Topic::Archived, &epochs)?;
             progress.retracted_epochs.extend(epochs);
         }
-        Ok(())
+        self.sign_bundle_roots(&publisher)
+    }
+
+    /// Signs the bundles of certificates that the node has verified and pruned. One with a damaged file is skipped.
+    fn sign_bundle_roots(&self, publisher: &Publisher) -> Result<(), SignerError> {
+        let store = &self.store;
+        let intervals =
+            subtract_epochs(&store.get_verified_bundles(), &publisher.get_signed(Topic::BundleRoot));
+        let entries = (intervals.into_iter().flatten())
+            .filter(|&interval| store.get_interval_summary(interval).raw_heights.is_empty())
+            .filter_map(|interval| Some((interval, store.read_bundle_digest(interval).ok()??)));
+        publisher.sign_entries(Topic::BundleRoot, &entries.collect())
     }
 
     fn select_epoch(&self, progress: &Progress) -> Option<(EpochSummary, Origin<'_>)> {

@@ -6,15 +6,20 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use cistern_code::certificates::{CertificateBundle, CertificateShard, HeightMask};
-use cistern_ledger::{Certificate, ChainParameters, Genesis, HeaderBatch, Record, reference};
+use cistern_code::certificates::{CertificateBundle, CertificateShard, HeightMask, compute_bundle_digest};
+use cistern_code::statement::{Topic, VerifiedStatement};
+use cistern_ledger::{
+    Certificate, ChainParameters, Declarations, Genesis, HeaderBatch, ManifestsTable, Record, reference,
+};
 use cistern_protocol::{
     BundleRetention, CertificateJob, CertificateOutcome, CertificateResponse, IntervalClaim, IntervalReport,
     Job, JobError, Outcome, Request, ShardSet,
 };
+use ed25519_dalek::{Signer, SigningKey};
 
 use crate::harness::{Harness, SOURCE};
 
+const MANIFEST_KEY: [u8; 32] = [1; 32];
 const SHARD_REQUEST: Request = Request::CertificateShards { intervals: 0..1, sample_offset: None };
 
 /// The fields of one interval of a response: the raw heights, the sample and the shards.
@@ -28,9 +33,11 @@ struct CertifiedChain {
 
 impl CertifiedChain {
     fn new() -> Self {
-        let mut builder =
-            reference::ChainBuilder::new(&ChainParameters { validator_count: 10, ..Default::default() })
-                .unwrap();
+        let keys = vec![hex::encode(SigningKey::from_bytes(&MANIFEST_KEY).verifying_key())];
+        let manifests = Some(ManifestsTable { keys, threshold: None }.try_into().unwrap());
+        let declarations = Declarations { manifests, ..Default::default() };
+        let parameters = ChainParameters { validator_count: 10, declarations, ..Default::default() };
+        let mut builder = reference::ChainBuilder::new(&parameters).unwrap();
         let records =
             (0..600).map(|height| builder.append_block(height * 5000, vec![1].into(), true)).collect();
         Self { genesis: builder.get_genesis().clone(), records }
@@ -55,6 +62,19 @@ impl CertifiedChain {
 
     fn encode_bundle(&self, heights: Range<u64>) -> CertificateBundle {
         CertificateBundle::encode(self.list_certificates(heights).into_iter().collect())
+    }
+
+    /// Returns a node without optional certificates that holds the key's signature of `bundle`.
+    fn start_joiner(&self, bundle: &CertificateBundle) -> Harness {
+        let (harness, key) = (self.start_harness(600), SigningKey::from_bytes(&MANIFEST_KEY));
+        let entries = [(0, compute_bundle_digest(&bundle.get_root(), self.records[255].header.id))].into();
+        let signer = (key.verifying_key().to_bytes(), Topic::BundleRoot);
+        let mut statement =
+            harness.store.prepare_statements(signer, &entries, &Default::default()).unwrap().remove(0);
+        let message = statement.build_message(self.genesis.ledger.get_chain_id());
+        statement.signature = key.sign(&message).to_bytes().to_vec().into();
+        harness.store.write_statement(&VerifiedStatement::verify(&self.genesis, statement).unwrap()).unwrap();
+        harness
     }
 
     fn add_certificates(&self, harness: &Harness, heights: Range<u64>) {
@@ -86,6 +106,63 @@ fn recover_bundle(
             result.unwrap()
         }
         outcome => panic!("unexpected {outcome:?}"),
+    }
+}
+
+/// Returns the node's shards after a peer has sent that of `bundle` whose index is `index_offset` above its own.
+fn offer_shard(
+    harness: &mut Harness,
+    bundle: &CertificateBundle,
+    index_offset: u16,
+) -> Vec<CertificateShard> {
+    let shard = bundle.create_shard(harness.store.get_slice_id() as u16 + index_offset);
+    let response: ShardResponse = (HeightMask::default(), None, vec![shard]);
+    verify_shards(harness, postcard::to_vec(&response).unwrap()).unwrap();
+    harness.store.read_interval(0).unwrap().shards
+}
+
+#[test]
+fn shard_is_copied_only_with_the_signed_root_and_the_index_of_the_slice_id() {
+    let chain = CertifiedChain::new();
+    let bundle = chain.encode_bundle(1..256);
+    assert_eq!(offer_shard(&mut chain.start_harness(600), &bundle, 0), []);
+    let mut joiner = chain.start_joiner(&bundle);
+    assert_eq!(offer_shard(&mut joiner, &chain.encode_bundle(1..255), 0), []);
+    assert_eq!(offer_shard(&mut joiner, &bundle, 1), []);
+    assert_eq!(offer_shard(&mut joiner, &bundle, 0).len(), 1);
+    assert_eq!(joiner.store.read_bundle_digest(0).unwrap(), None);
+    recover_bundle(&mut joiner, &bundle, BundleRetention::None);
+    assert!(joiner.store.read_bundle_digest(0).unwrap().is_some());
+}
+
+#[test]
+fn decoded_bundle_with_a_signed_root_is_kept_as_a_shard_and_removes_no_raw_certificate() {
+    let chain = CertifiedChain::new();
+    let bundle = chain.encode_bundle(1..256);
+    for (held_heights, expected_raw_count) in [(1..1, 0), (1..2, 255)] {
+        let mut joiner = chain.start_joiner(&bundle);
+        chain.add_certificates(&joiner, held_heights);
+        assert_eq!(recover_bundle(&mut joiner, &bundle, BundleRetention::Raw), bundle.certificates);
+        let summary = joiner.store.get_interval_summary(0);
+        assert_eq!(
+            (summary.raw_heights.count_heights(), summary.coded_heights),
+            (expected_raw_count, bundle.get_heights())
+        );
+    }
+}
+
+#[test]
+fn false_bundle_with_a_signed_root_disables_the_key_and_blames_no_source() {
+    let chain = CertifiedChain::new();
+    let mut certificates = chain.encode_bundle(1..256).certificates;
+    certificates.insert(9, certificates[&8].clone());
+    let bundle = CertificateBundle::encode(certificates);
+    let mut joiner = chain.start_joiner(&bundle);
+    assert_eq!(offer_shard(&mut joiner, &bundle, 0).len(), 1);
+    for _ in 0..2 {
+        assert!(recover_bundle(&mut joiner, &bundle, BundleRetention::None).is_empty());
+        assert!(joiner.store.get_statement_index().is_awaiting_key());
+        assert_eq!(offer_shard(&mut joiner, &bundle, 0), []);
     }
 }
 

@@ -197,7 +197,9 @@ impl Harness {
                 self.epochs.retain(|epoch| epoch.last_height < self.next_height);
                 self.epochs.extend(sealed);
             }
-            Report::Outcome(Outcome::Certificate(CertificateOutcome::Changed(_))) => {}
+            Report::Outcome(Outcome::Certificate(
+                CertificateOutcome::Changed(_) | CertificateOutcome::BundlesVerified(_),
+            )) => {}
             Report::Outcome(Outcome::Certificate(CertificateOutcome::LossChanged { has_lost })) => {
                 self.has_lost_certificates = has_lost
             }

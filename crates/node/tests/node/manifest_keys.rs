@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use cistern_code::certificates::CertificateBundle;
 use cistern_code::statement::{PageId, Topic, VerifiedStatement};
 use cistern_code::{DropletId, Manifest, SLICE_HASH_BYTES, hash_droplets};
 use cistern_ledger::Genesis;
@@ -129,6 +130,34 @@ async fn a_joiner_copies_under_a_key_and_replaces_damaged_statements() {
         fs::write(slice_directory.join("0000000001.hashes"), "damaged").unwrap();
         fs::write(slice_directory.join("0000000000.statements"), "damaged").unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_signer_signs_the_root_of_its_pruned_bundle_and_a_joiner_copies_one_shard() {
+    let mut signed = SignedNetwork::new();
+    signed.list_keys(&[0]);
+    let holder = signed.start_holder(0).await;
+    let signer = signed.start_signer(1, &[&holder], 0).await;
+    signed.network.submit_records(&signer, 0..BLOCK_COUNT).await;
+    wait_until_joined(&holder, 2).await;
+    stop_node(signer).await;
+    stop_node(holder).await;
+    let network = &signed.network;
+    let open_store =
+        |index| Store::open(network.create_config(index, &[]).data_directory, &network.genesis).unwrap();
+    let bundle =
+        CertificateBundle::encode(open_store(0).read_certificates(1..256).unwrap().into_iter().collect());
+    open_store(0).prune_certificates(0, &bundle).unwrap();
+    let shards = open_store(0).read_interval(0).unwrap().shards;
+
+    let holder = signed.start_signer(0, &[], 0).await;
+    let joiner = signed.start_joiner(2, &[&holder], false).await;
+    let status = wait_until_joined(&joiner, 2).await.protocol.certificates;
+    assert_eq!((status.copied_certificate_count, status.raw_certificate_count), (255, BLOCK_COUNT - 257));
+    stop_node(joiner).await;
+    let store = open_store(2);
+    assert_eq!(store.read_interval(0).unwrap().shards, shards);
+    assert_eq!(store.read_bundle_digest(0).unwrap(), None);
 }
 
 #[tokio::test]

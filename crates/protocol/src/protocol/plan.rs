@@ -37,9 +37,9 @@ pub struct JoinPlan {
     pub method: JoinMethod,
     /// Why it does that.
     pub reason: String,
-    /// The bytes still to download, without optional certificates.
+    /// The bytes still to download.
     pub download_bytes: u64,
-    /// The bytes of slices and manifests still to store.
+    /// The bytes of slices, manifests and certificates still to store.
     pub kept_bytes: u64,
     /// The free space of the data directory's volume when the node started.
     pub free_disk_bytes: Option<u64>,
@@ -109,7 +109,7 @@ impl Protocol {
         };
         // A dry run downloads nothing after the manifests, so its rate is that of the whole run.
         if !(is_joining && node.config.join.is_dry_run) {
-            self.planner.add_sample(node.get_time(), fetcher.verified_bytes, is_joining);
+            self.planner.add_sample(node.get_time(), self.count_fetched_bytes(), is_joining);
         }
         if self.manifests.join.has_headers
             && std::mem::take(&mut self.planner.is_disk_check_due)
@@ -117,6 +117,10 @@ impl Protocol {
         {
             self.actions.push(Action::Halt(cause));
         }
+    }
+
+    fn count_fetched_bytes(&self) -> u64 {
+        self.fetcher.verified_bytes + self.certificates.fetched_bytes
     }
 
     /// A node that has been ready joins again once it lacks more than the newest epoch.
@@ -181,13 +185,19 @@ impl Protocol {
                 epoch.body_bytes / block_count * (block_count - local.count_missing_bodies(epoch.index))
             });
         let whole_bytes = whole_bytes.saturating_sub(held_bytes.sum());
-        let download_bytes = copied_bytes + manifest_bytes + whole_bytes + self.estimate_tail_bytes();
-        let bytes_per_s = self.planner.measure_bytes_per_s(node.get_time(), fetcher.verified_bytes);
+        let (certificate_bytes, kept_certificate_bytes) =
+            match local.role == Role::Reader || self.certificates.is_complete(node, &self.peering, fetcher) {
+                true => (0, 0),
+                false => self.certificates.estimate_missing_bytes(node),
+            };
+        let download_bytes =
+            copied_bytes + manifest_bytes + certificate_bytes + whole_bytes + self.estimate_tail_bytes();
+        let bytes_per_s = self.planner.measure_bytes_per_s(node.get_time(), self.count_fetched_bytes());
         JoinPlan {
             method,
             reason: reason.to_owned(),
             download_bytes,
-            kept_bytes: node.count_slice_bytes(&missing_epochs) + manifest_bytes,
+            kept_bytes: node.count_slice_bytes(&missing_epochs) + manifest_bytes + kept_certificate_bytes,
             free_disk_bytes: node.config.join.free_disk_bytes,
             bytes_per_s,
             time_left_s: (bytes_per_s > 0 && method != JoinMethod::Wait)

@@ -102,6 +102,10 @@ pub struct JoinConfig {
     pub is_dry_run: bool,
     /// The free space of the data directory's volume at the start, if it is known.
     pub free_disk_bytes: Option<u64>,
+    /// The mean rate at which the node verifies the history that it has copied, if it does.
+    pub verification_bytes_per_s: Option<NonZeroU64>,
+    /// Whether the node has a manifest key. It then verifies the copied shards whose root needs new signatures.
+    pub is_signer: bool,
 }
 
 /// The contents of the store when the node starts.

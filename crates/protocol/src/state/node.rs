@@ -10,6 +10,7 @@ use super::config::Config;
 use super::local::LocalChain;
 use super::proofs::Proofs;
 use super::slice_backlog::SliceBacklog;
+use crate::ranges::subtract_ranges;
 use crate::saved_rule::SavedProof;
 use crate::wire::ids::Now;
 
@@ -41,12 +42,8 @@ impl NodeState {
     /// The epochs that the manifest keys have signed as archived, and that this node has not found saved since.
     pub(crate) fn list_archived_epochs(&self) -> RangeSet<u64> {
         let inventory = self.local.get_inventory();
-        let attested_epochs =
-            inventory.statements.get_attested(Topic::Archived).union(&self.join_archived_epochs);
-        let unmarked_epochs = Vec::from_iter(
-            attested_epochs.flat_map(|epochs| inventory.saved_epochs.gaps(&epochs).collect::<Vec<_>>()),
-        );
-        unmarked_epochs.iter().flat_map(|epochs| self.proofs.estimated_epochs.gaps(epochs)).collect()
+        let epochs = inventory.statements.get_attested(Topic::Archived) | &self.join_archived_epochs;
+        subtract_ranges(&subtract_ranges(&epochs, &inventory.saved_epochs), &self.proofs.estimated_epochs)
     }
 
     /// The size of the node's slices of `epochs`.

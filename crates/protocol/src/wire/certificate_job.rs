@@ -8,6 +8,7 @@ use cistern_code::certificates::{
     BundleRoot, CertificateShard, DATA_SHARD_COUNT, HeightMask, IntervalSummary,
 };
 use cistern_ledger::Certificate;
+use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use super::ids::ConnectionId;
@@ -72,7 +73,7 @@ pub struct ShardSet {
 pub enum BundleRetention {
     /// Nothing, since it holds all of its heights.
     None,
-    /// Its certificates.
+    /// Its certificates, or only a shard if manifest keys have signed its root and the interval is empty.
     Raw,
     /// One shard, which replaces the raw certificates of its heights. The network has saved the bundle.
     Shard,
@@ -100,7 +101,7 @@ impl IntervalDescription {
 #[derive(Debug)]
 #[expect(missing_docs, reason = "`source` sent `payload`, and the other fields name what was requested")]
 pub enum CertificateJob {
-    /// Check the response to a request, and store its certificates. Gives [`CertificateOutcome::Verified`].
+    /// Check the response to a request, and store its certificates or an attested shard. Gives [`CertificateOutcome::Verified`].
     Verify { source: ConnectionId, request: Request, payload: Buffer },
     /// Read what the store knows of an interval. Gives [`CertificateOutcome::Described`].
     Describe(u64),
@@ -142,6 +143,8 @@ pub enum CertificateOutcome {
     /// The first stored header whose certificate is held neither raw nor coded, although the schedule has it or there is
     /// no schedule. It arrives unasked, after `Changed` and before the tip.
     MissingChanged { first_height: Option<u64> },
+    /// The intervals whose pruned bundle the node has verified itself. It arrives unasked, and replaces earlier ones.
+    BundlesVerified(RangeSet<u64>),
     /// These blocks were posted or imported to a node without a schedule. It arrives unasked, and adds to earlier ones.
     FirstHand(Vec<Range<u64>>),
     /// An earlier release stored the blocks below `next_height`, and there is no schedule. It arrives at the start.

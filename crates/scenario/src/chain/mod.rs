@@ -16,6 +16,7 @@ use std::time::{Instant, SystemTime};
 use anyhow::{Context, Result, ensure};
 pub use body::{BodyGenerator, BodyReader};
 use bytesize::ByteSize;
+use cistern_code::certificates::get_interval;
 use cistern_code::{EpochSealer, EpochSummary};
 use cistern_ledger::reference::ChainBuilder;
 use cistern_ledger::{
@@ -24,6 +25,7 @@ use cistern_ledger::{
 };
 pub use encoding::{EpochEncoder, encode_streamed};
 use parking_lot::RwLock;
+use rangemap::RangeSet;
 use rayon::prelude::*;
 
 use crate::random::derive_rng;
@@ -148,10 +150,16 @@ impl TrueChain {
             certificate_interval: spec.certificate_interval,
             epochs: Vec::new(),
         };
+        let mut needs_certificate = Vec::new();
         for (height, (&body_length, body_hash)) in (0..).zip(body_lengths.iter().zip(body_hashes)) {
             let timestamp_ms = FIRST_TIMESTAMP_MS + height * spec.block_interval_ms;
-            state.append_block(timestamp_ms, body_length, body_hash, height + 1 == initial_block_count);
+            let is_tip = height + 1 == initial_block_count;
+            needs_certificate.push(state.append_header(timestamp_ms, body_length, body_hash) || is_tip);
         }
+        let ChainState { builder, blocks, .. } = &mut state;
+        blocks.par_iter_mut().zip(needs_certificate).for_each(|(block, is_certified)| {
+            block.certificate = is_certified.then(|| builder.certify_header(&block.header));
+        });
         // The schedule is not part of the chain id, so the blocks stay valid.
         parameters.declarations.certificates = Some(state.build_schedule()?);
         let builder = ChainBuilder::with_handovers(&parameters, spec.handover_interval)?;
@@ -175,7 +183,15 @@ impl TrueChain {
         let distribution = self.spec.live_block_bytes.as_ref().unwrap_or(self.spec.get_block_bytes(height));
         let body_length = distribution.sample(&mut derive_rng(self.seed, "body length", height)).as_u64();
         let body_hash = (self.hash_body)(&self.bodies, height, body_length);
-        self.state.write().append_block(timestamp_ms, body_length, body_hash, true);
+        let state = &mut *self.state.write();
+        state.append_header(timestamp_ms, body_length, body_hash);
+        let block = &mut state.blocks[height as usize];
+        block.certificate = Some(state.builder.certify_header(&block.header));
+    }
+
+    /// Returns the number of blocks that have a certificate.
+    pub fn count_certificates(&self) -> usize {
+        self.state.read().blocks.iter().filter(|block| block.certificate.is_some()).count()
     }
 
     /// Returns the parsed genesis file.
@@ -262,10 +278,28 @@ impl TrueChain {
 
     /// Returns the first `block_count` headers, the last of which must be certified.
     pub fn verify_headers(&self, block_count: u64) -> Result<VerifiedHeaders> {
+        self.verify_stripped_headers(block_count, &RangeSet::new())
+    }
+
+    /// The same without the optional certificates of `coded_intervals`.
+    pub fn verify_stripped_headers(
+        &self,
+        block_count: u64,
+        coded_intervals: &RangeSet<u64>,
+    ) -> Result<VerifiedHeaders> {
         let ledger = &*self.genesis.ledger;
         let mut verifier = ChainVerifier::new(ChainCursor::new(ledger));
-        for block in &self.state.read().blocks[..block_count as usize] {
-            verifier.push_header(ledger, block.header.clone(), block.certificate.clone())?;
+        let state = self.state.read();
+        for block in &state.blocks[..block_count as usize] {
+            let height = block.header.height;
+            let is_kept = state.builder.requires_certificate(height)
+                || height + 1 == block_count
+                || !coded_intervals.contains(&get_interval(height));
+            verifier.push_header(
+                ledger,
+                block.header.clone(),
+                block.certificate.clone().filter(|_| is_kept),
+            )?;
         }
         Ok(verifier.take_verified())
     }
@@ -302,8 +336,9 @@ impl ChainState {
         Ok(CertificateSchedule::from_ranges(if tip_height == 0 { vec![future] } else { vec![past, future] })?)
     }
 
-    /// By default, it certifies at least `CERTIFICATES_PER_EPOCH` blocks of an epoch, at which a `behind` node's headers can end.
-    fn append_block(&mut self, timestamp_ms: u64, body_length: u64, body_hash: blake3::Hash, is_tip: bool) {
+    /// Appends a block without its certificate, and returns whether it needs one although it is not the tip. By default
+    /// those are at least `CERTIFICATES_PER_EPOCH` blocks of an epoch, at which a `behind` node's headers can end.
+    fn append_header(&mut self, timestamp_ms: u64, body_length: u64, body_hash: blake3::Hash) -> bool {
         let header = self.builder.append_header(timestamp_ms, body_length as u32, body_hash.as_bytes());
         let body_offset = self.body_offsets[header.height as usize];
         self.body_offsets.push(body_offset + body_length);
@@ -311,13 +346,12 @@ impl ChainState {
             body_offset % self.certificate_interval_bytes + body_length >= self.certificate_interval_bytes;
         let sealed_epoch = self.sealer.push_header(&header);
         self.epochs.extend(sealed_epoch.map(|summary| TrueEpoch { summary, sealed_at: Instant::now() }));
-        let is_certified = is_tip
-            || self
-                .certificate_interval
-                .map_or(is_interval_end || sealed_epoch.is_some(), |interval| header.height % interval == 0)
+        let is_certified = self
+            .certificate_interval
+            .map_or(is_interval_end || sealed_epoch.is_some(), |interval| header.height % interval == 0)
             || self.builder.requires_certificate(header.height);
-        let certificate = is_certified.then(|| self.builder.certify_header(&header));
-        self.blocks.push(TrueBlock { header, certificate });
+        self.blocks.push(TrueBlock { header, certificate: None });
+        is_certified
     }
 }
 

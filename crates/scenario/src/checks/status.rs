@@ -17,6 +17,9 @@ pub struct StatusSample {
     pub not_ready_reason: Option<String>,
     pub delivered_height: Option<u64>,
     pub saved_height: Option<u64>,
+    /// The certificates that the node has not verified. Earlier releases lack the field.
+    #[serde(default)]
+    pub copied_certificate_count: u64,
     pub slice_id: u32,
     pub downloaded_bytes: u64,
     pub uploaded_bytes: u64,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::{GroupReport, Percentiles};
 use crate::limit::{FinishedRun, LedgerSizes, SupplyModel, compute_honest_supply_time_s};
-use crate::outcome::FinishedNode;
+use crate::outcome::{FinishedNode, Totals};
 use crate::profile::get_bytes_per_s;
 use crate::spec::Scenario;
 
@@ -74,6 +74,13 @@ fn measure_group(
         .collect();
     let download_ratios =
         costs.iter().filter_map(|(lacked, totals)| divide(totals.downloaded_bytes as f64, *lacked));
+    let slice_joiners = joiners.iter().filter(|node| !node.plan.is_rebuilding());
+    let transfer_ratios = slice_joiners.clone().filter_map(|node| {
+        let Totals { downloaded_bytes, uploaded_bytes, .. } = node.ready?.totals;
+        divide((downloaded_bytes + uploaded_bytes) as f64, node.coded_directory_bytes as f64)
+    });
+    let copied_count =
+        slice_joiners.map(|node| node.copied_certificate_count).min().filter(|&count| count > 0);
     let ready_cpu_s: f64 = costs.iter().map(|(_, totals)| totals.resources.cpu_s).sum();
     let lacked_gb = costs.iter().map(|(lacked_bytes, _)| lacked_bytes).sum::<f64>() / GB;
     let steady_rates = Percentiles::compute(joiners.iter().filter_map(|node| node.steady_bytes_per_s));
@@ -91,6 +98,9 @@ fn measure_group(
         hours_for_14_tb: scale_to_hours(ready_s.p99).filter(|_| ready_count == nodes.len()),
         limit_hours_for_14_tb: limit_s.and_then(scale_to_hours),
         download_ratio: Percentiles::compute(download_ratios),
+        transfer_ratio: Percentiles::compute(transfer_ratios),
+        verified_certificate_fraction: copied_count
+            .map(|count| 1.0 - count as f64 / chain.count_certificates() as f64),
         cpu_s_per_gb: divide(ready_cpu_s, lacked_gb),
         steady_gb_per_s: steady_rates.map(|rates| rates.p50 / GB),
         peak_rss_bytes: nodes.iter().map(|node| node.totals.resources.peak_rss_bytes).max()?,

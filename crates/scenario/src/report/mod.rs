@@ -91,6 +91,10 @@ pub struct GroupReport {
     pub limit_hours_for_14_tb: Option<f64>,
     /// Bytes read from peer sockets over bytes lacked, up to the time of becoming ready.
     pub download_ratio: Option<Percentiles>,
+    /// Bytes that a slice joiner has read and written until it was ready, over its final directory without raw blocks.
+    pub transfer_ratio: Option<Percentiles>,
+    /// If every slice joiner has copied shards, the largest share of all certificates that one has not copied.
+    pub verified_certificate_fraction: Option<f64>,
     /// User and kernel time up to becoming ready, over bytes lacked.
     pub cpu_s_per_gb: Option<f64>,
     /// The median output rate between 20% and 90% of the lacked bytes.

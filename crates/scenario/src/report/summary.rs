@@ -114,6 +114,12 @@ impl GroupReport {
         if let Some(ratio) = self.download_ratio {
             write_row("download ratio", format!("p50 {:.3}, max {:.3}", ratio.p50, ratio.max))?;
         }
+        if let Some(ratio) = self.transfer_ratio {
+            write_row("moved / kept", format!("p50 {:.3}, max {:.3}", ratio.p50, ratio.max))?;
+        }
+        if let Some(fraction) = self.verified_certificate_fraction {
+            write_row("certificates", format!("{:.2}% verified, the others copied", fraction * 100.0))?;
+        }
         if let Some(rate) = self.steady_gb_per_s {
             write_row("steady output", format!("{rate:.3} GB/s"))?;
         }

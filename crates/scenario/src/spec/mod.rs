@@ -227,6 +227,8 @@ pub struct GroupSpec {
     /// Whether the nodes get `--trust-clock`.
     #[serde(default)]
     pub trust_clock: bool,
+    /// The value of `--verify-history`, in Mbit/s.
+    pub verify_history_mbit: Option<std::num::NonZeroU32>,
     /// The `--peer` addresses. Default: an archive that is up, or else a few random nodes that are, at least one of them honest.
     pub seed_peers: Option<SeedPeers>,
     /// A group with behaviors lies, and is not checked.
@@ -264,6 +266,11 @@ impl GroupSpec {
     /// Returns whether the ledger may post blocks to the group's nodes.
     pub fn takes_posts(&self) -> bool {
         self.is_honest() && self.role == cistern_protocol::Role::Full
+    }
+
+    /// Returns the value of `--verify-history`.
+    pub fn get_verification_bytes_per_s(&self) -> Option<std::num::NonZeroU64> {
+        std::num::NonZeroU64::new(u64::from(self.verify_history_mbit?.get()) * 125_000)
     }
 
     /// Returns whether the node runs with `--archive`.

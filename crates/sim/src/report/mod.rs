@@ -200,6 +200,7 @@ fn finish_node<'a>(world: &'a World, node: &Node, now_ns: u64, timeout_s: f64) -
         _ => None,
     };
     FinishedNode {
+        copied_certificate_count: 0,
         plan,
         lacked_heights: observer.lacked_heights.clone(),
         ready: ready.filter(|ready| !plan.group.is_joiner() || ready.elapsed.as_secs_f64() <= timeout_s),

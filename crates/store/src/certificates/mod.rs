@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use cistern_code::certificates::{HeightMask, IntervalSummary};
+use cistern_code::certificates::{HeightMask, IntervalSummary, ShardIndices};
 use cistern_ledger::Certificate;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
@@ -56,6 +56,8 @@ pub(crate) struct CertificateFiles {
     /// Never locked during I/O.
     summaries: Mutex<Summaries>,
     write_lock: Mutex<()>,
+    /// Those of the node's slice id.
+    pub shard_indices: Mutex<Option<ShardIndices>>,
     /// Held while a record that exceeds [`MAX_CONCURRENT_READ_BYTES`] is in memory for a few of its certificates.
     large_read_lock: Mutex<()>,
     /// Held while the certificates of an unverified interval are in memory.
@@ -78,9 +80,17 @@ impl CertificateFiles {
         let changed_intervals = entries.keys().copied().collect();
         let summaries =
             Mutex::new(Summaries { entries, required_heights, changed_intervals, ..Summaries::default() });
-        let (write_lock, large_read_lock, verification_lock, recent_records) = Default::default();
-        let files =
-            Self { directory, summaries, write_lock, large_read_lock, verification_lock, recent_records };
+        let (write_lock, shard_indices, large_read_lock, verification_lock, recent_records) =
+            Default::default();
+        let files = Self {
+            directory,
+            summaries,
+            write_lock,
+            shard_indices,
+            large_read_lock,
+            verification_lock,
+            recent_records,
+        };
         files.read_unknown_files(damage);
         files
     }
@@ -126,6 +136,10 @@ impl CertificateFiles {
         // Only under the lock, because a concurrent update relies on the fault to preserve the file.
         self.directory.faults.remove_file(&get_file_id(interval));
         Ok(())
+    }
+
+    pub fn get_shard_indices(&self) -> ShardIndices {
+        self.shard_indices.lock().unwrap_or(ShardIndices::ALL)
     }
 
     pub fn get_summary(&self, interval: u64) -> IntervalSummary {
@@ -207,7 +221,7 @@ impl CertificateFiles {
         if !has_changed && !self.summaries.lock().unsynced_intervals.contains(&interval) {
             return Ok(false);
         }
-        record.encode_excess(previous.compute_summary().raw_heights);
+        record.encode_excess(previous.compute_summary().raw_heights, self.get_shard_indices());
         if let Err(error) = self.directory.write_record(&get_file_id(interval), &record) {
             // A later read may find the new contents, so the next update or sync replaces the file again.
             if !self.read_file(interval).is_ok_and(|stored| stored == previous) {

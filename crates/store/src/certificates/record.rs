@@ -6,7 +6,9 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use cistern_code::certificates::{CertificateBundle, CertificateShard, HeightMask, IntervalSummary};
+use cistern_code::certificates::{
+    CertificateBundle, CertificateShard, HeightMask, IntervalSummary, ShardIndices,
+};
 use cistern_ledger::Certificate;
 use serde::{Deserialize, Serialize};
 
@@ -51,20 +53,20 @@ impl IntervalRecord {
         }
     }
 
-    /// Replaces all that the saved `bundle` covers by one of its shards.
-    pub(crate) fn prune_certificates(&mut self, bundle: &CertificateBundle) {
-        self.replace_shards(bundle, |heights| (heights - bundle.get_heights()).is_empty());
+    /// Replaces all that the saved `bundle` covers by one of its shards, which has one of `indices`.
+    pub(crate) fn prune_certificates(&mut self, bundle: &CertificateBundle, indices: ShardIndices) {
+        self.replace_shards(bundle, indices, |heights| (heights - bundle.get_heights()).is_empty());
         self.certificates.retain(|height, _| !bundle.certificates.contains_key(height));
     }
 
     /// Encodes raw certificates that exceed the budget, so that peers can count this node as their holder.
     ///
     /// The new shard replaces that of the `previous_raw_heights`. Those of other bundles stay until it is saved.
-    pub(crate) fn encode_excess(&mut self, previous_raw_heights: HeightMask) {
+    pub(crate) fn encode_excess(&mut self, previous_raw_heights: HeightMask, indices: ShardIndices) {
         if self.count_excess_bytes() > 0 {
             let bundle = CertificateBundle::encode(self.certificates.clone());
             let raw_heights = bundle.get_heights();
-            self.replace_shards(&bundle, |heights| {
+            self.replace_shards(&bundle, indices, |heights| {
                 heights == raw_heights
                     || heights == previous_raw_heights && (heights - raw_heights).is_empty()
             });
@@ -72,10 +74,17 @@ impl IntervalRecord {
     }
 
     /// `is_replaced` takes the heights of a shard, and must accept those of `bundle`.
-    fn replace_shards(&mut self, bundle: &CertificateBundle, is_replaced: impl Fn(HeightMask) -> bool) {
+    fn replace_shards(
+        &mut self,
+        bundle: &CertificateBundle,
+        indices: ShardIndices,
+        is_replaced: impl Fn(HeightMask) -> bool,
+    ) {
         let root = bundle.get_root();
-        let held = self.shards.iter().find(|shard| shard.compute_root() == root).cloned();
+        let held =
+            self.shards.iter().find(|shard| shard.compute_root() == root && indices.contains(shard)).cloned();
         self.shards.retain(|shard| !is_replaced(shard.heights));
-        self.shards.insert(0, held.unwrap_or_else(|| bundle.create_shard(rand::random())));
+        self.shards
+            .insert(0, held.unwrap_or_else(|| bundle.create_shard(indices.select_index(rand::random()))));
     }
 }

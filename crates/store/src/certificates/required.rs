@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use cistern_code::certificates::{HeightMask, IntervalSummary, get_interval, get_interval_heights};
+use cistern_code::certificates::{
+    BundleRoot, CertificateShard, HeightMask, IntervalSummary, get_interval, get_interval_heights,
+};
 use rangemap::RangeSet;
 
 use super::{CertificateFiles, MAX_UNSAVED_SUMMARY_COUNT, Summaries, get_file_id};
@@ -92,11 +94,25 @@ impl CertificateFiles {
 
     /// Like [`remove_later_heights`](Self::remove_later_heights), for `heights` of `interval`.
     pub fn remove_heights(&self, interval: u64, heights: HeightMask) -> Result<()> {
+        self.remove_entries(interval, heights, |shard| shard.heights.overlaps(heights))
+    }
+
+    /// Durably removes the shard of `root`. Its heights are then no longer required.
+    pub fn remove_shard(&self, interval: u64, root: &BundleRoot) -> Result<()> {
+        self.remove_entries(interval, HeightMask::default(), |shard| shard.compute_root() == *root)
+    }
+
+    fn remove_entries(
+        &self,
+        interval: u64,
+        heights: HeightMask,
+        is_removed: impl Fn(&CertificateShard) -> bool,
+    ) -> Result<()> {
         let _guard = self.write_lock.lock();
         let mut record = self.read_file(interval)?;
         let coded_heights = record.compute_summary().coded_heights;
         record.certificates.retain(|&height, _| !heights.contains(height));
-        record.shards.retain(|shard| shard.heights - heights == shard.heights);
+        record.shards.retain(|shard| !is_removed(shard));
         self.directory.write_record(&get_file_id(interval), &record)?;
         self.set_summary(interval, record.compute_summary());
         self.forget_heights(interval, heights | coded_heights);

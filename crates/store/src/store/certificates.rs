@@ -169,7 +169,10 @@ impl Store {
     /// shards. Whether the network has saved the bundle is the caller's decision.
     pub fn prune_certificates(&self, interval: u64, bundle: &CertificateBundle) -> Result<()> {
         self.verify_bundle(bundle)?;
-        self.headers.update_interval(interval, |record| record.prune_certificates(bundle)).map(drop)
+        let indices = self.headers.certificates.get_shard_indices();
+        self.headers.update_interval(interval, |record| record.prune_certificates(bundle, indices))?;
+        self.mark_bundle_verified(interval, bundle);
+        Ok(())
     }
 
     /// Also makes the headers and the last block id of `bundle` durable, because a shard cannot be verified again.

@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use cistern_code::{
-    Buffer, BufferPool, DropletId, SLICE_DROPLET_COUNT, VerifiedDroplet, check_manifest_size,
+    Buffer, BufferPool, DropletId, SLICE_DROPLET_COUNT, STORAGE_CAP_PER_MILLE, VerifiedDroplet,
+    check_manifest_size,
 };
 use rangemap::RangeSet;
 
@@ -13,8 +14,6 @@ use crate::error::{Result, StoreError};
 use crate::slice_file::SliceFile;
 use crate::slices::{SliceStore, check_size};
 
-/// The share of sealed history that a data directory may occupy.
-const STORAGE_CAP_PER_MILLE: u64 = 15;
 /// Reserved for each file of droplets, for its rounding to disk blocks and for its directory entry.
 const FILE_OVERHEAD_BYTES: u64 = 4096 + 64;
 /// Bounds the record of a repair file, without the part that grows with its droplets.

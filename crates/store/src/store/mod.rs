@@ -3,6 +3,7 @@
 mod anchors;
 mod blocks;
 mod bundle_ids;
+mod bundle_roots;
 mod certificates;
 mod disputes;
 mod drafts;
@@ -78,6 +79,7 @@ pub struct Store {
     key_manifests: ManifestFiles,
     key_copies: key_manifests::KeyCopies,
     statements: statements::Statements,
+    verified_bundles: bundle_roots::VerifiedBundles,
     /// The epochs whose manifest this process has verified against the stored headers.
     verified_manifest_epochs: Mutex<RangeSet<u64>>,
     /// The epochs whose manifest contradicts the held slice. Never locked during I/O.
@@ -235,6 +237,7 @@ impl Store {
             drafts: ManifestFiles::open(&directory, FileKind::ManifestDraft),
             key_manifests: ManifestFiles::open(&directory, FileKind::KeyManifest),
             key_copies: Default::default(),
+            verified_bundles: Default::default(),
             statements: Default::default(),
             directory,
             headers,
@@ -273,6 +276,8 @@ impl Store {
         _ = store.record_epoch_ids();
         store.load_statements()?;
         store.load_key_copies()?;
+        store.load_verified_bundles()?;
+        store.update_shard_indices();
         if let Err(error) = store.adopt_fork_evidence().and(store.link_detached_segments()) {
             tracing::warn!("{error}");
         }
@@ -347,7 +352,9 @@ impl Store {
         if slice_id != stored && self.has_slice_files() {
             return Err(StoreError::SliceIdConflict { requested: slice_id, stored });
         }
-        self.superblock.update(|superblock| superblock.slice_id = slice_id)
+        self.superblock
+            .update(|superblock| superblock.slice_id = slice_id)
+            .map(|()| self.update_shard_indices())
     }
 
     /// Returns the epochs in which this node has checked every body itself.

@@ -7,6 +7,7 @@
 mod address;
 mod api;
 mod archive;
+mod bundles;
 mod cores;
 mod display;
 mod holdings;

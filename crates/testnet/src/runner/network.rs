@@ -269,6 +269,9 @@ impl Network {
             cistern_protocol::Role::Storage => arguments.push("--role=storage".into()),
             cistern_protocol::Role::Reader => arguments.push("--role=reader".into()),
         }
+        if let Some(bytes_per_s) = plan.group.get_verification_bytes_per_s() {
+            arguments.push(format!("--verify-history={bytes_per_s}B/s").into());
+        }
         if plan.group.trust_clock {
             arguments.push("--trust-clock".into());
         }

@@ -83,6 +83,8 @@ pub fn finish_network<'a>(
             totals: state.get_totals(),
             is_left_down,
             coded_directory_bytes: storage.coded_bytes,
+            copied_certificate_count: (state.last_status.as_ref())
+                .map_or(0, |status| status.copied_certificate_count),
             checked_droplet_count: storage.droplet_count,
             coverage: state.coverage,
             honest_banned_count: honest_bans.len(),

@@ -15,6 +15,7 @@ use cistern_scenario::plan::NodePlan;
 use cistern_store::{AccessMode, Store, StoreOptions};
 use rayon::prelude::*;
 
+use super::bundles::PrunedBundles;
 use super::display::ProgressDisplay;
 use super::stop::StopFlag;
 use super::validators::certify_epoch;
@@ -51,12 +52,9 @@ pub fn store_history(
     epochs.retain(|epoch| epoch.last_height < chain.get_history_block_count());
     let all_plans = Vec::from_iter(plans.iter().chain(remote_plans).filter(|plan| plan.held_block_count > 0));
     let slice_count = group_by_slice(&all_plans, chain.get_history_block_count()).len();
-    store_headers(
-        chain,
-        &holders,
-        &epochs,
-        slice_count >= chain.get_genesis().coding.min_saved_slices as usize,
-    )?;
+    let is_saved = slice_count >= chain.get_genesis().coding.min_saved_slices as usize;
+    let bundles = PrunedBundles::encode(chain, if is_saved { chain.get_history_block_count() } else { 0 });
+    store_headers(chain, &holders, &epochs, &bundles, is_saved)?;
 
     let (digests, pool) = (DropletDigests::default(), BufferPool::new());
     let mut display = ProgressDisplay::new("encoding");
@@ -78,15 +76,20 @@ fn store_headers(
     chain: &TrueChain,
     holders: &[&NodePlan],
     epochs: &[EpochSummary],
+    bundles: &PrunedBundles,
     is_saved: bool,
 ) -> Result<()> {
     for group in holders.chunk_by(|first, second| first.held_block_count == second.held_block_count) {
         let held_block_count = group[0].held_block_count;
-        let headers = chain.verify_headers(held_block_count)?;
+        // The tip keeps its certificate.
+        let coded_intervals =
+            bundles.list_intervals(chain.get_coded_block_count(held_block_count).min(held_block_count - 1));
+        let headers = chain.verify_stripped_headers(held_block_count, &coded_intervals)?;
         let held_epochs = 0..epochs.partition_point(|epoch| epoch.last_height < held_block_count) as u64;
         group.par_iter().try_for_each(|plan| {
             let store = open_store(chain, plan)?;
             store.append_headers(&headers)?;
+            bundles.store_shards(&store, &coded_intervals)?;
             // The state of a node that has followed this network since its first block.
             store.mark_epochs_verified(held_epochs.clone())?;
             if is_saved {

@@ -8,6 +8,7 @@ mod delivery;
 mod inherited;
 mod requests;
 mod shards;
+mod sizes;
 mod sync;
 
 use std::collections::BTreeMap;
@@ -22,6 +23,7 @@ pub(crate) use self::delivery::CertificateWait;
 use self::delivery::Deliveries;
 use self::inherited::InheritedBlocks;
 use self::shards::Shards;
+use self::sizes::CertificateSizes;
 use self::sync::CertificateSync;
 use crate::fetch::{ForkCheck, Need, Peer, PendingRequest, Priority, Requester};
 use crate::peers::Peering;
@@ -52,6 +54,11 @@ pub(crate) struct Certificates {
     inherited: Option<InheritedBlocks>,
     /// Whether the scan of an output file needs certificates. It reads those of several intervals at once.
     pub(crate) is_scanning: bool,
+    /// Whether the node copies its slice, and so can expect the holders of its shards.
+    pub(crate) is_copying_slice: bool,
+    sizes: CertificateSizes,
+    /// The certificates and shards that the node has stored from responses.
+    pub(crate) fetched_bytes: u64,
 }
 
 impl Certificates {
@@ -94,6 +101,11 @@ impl Certificates {
             || !node.config.enforces_schedule()
                 && !self.sync.backlog.is_open(node.get_time())
                 && self.catch_up.is_complete(node, peering, fetcher)
+    }
+
+    /// Estimates the bytes of missing certificates that the node will download, and those that it will keep.
+    pub(crate) fn estimate_missing_bytes(&self, node: &NodeState) -> (u64, u64) {
+        self.sizes.estimate_missing_bytes(node, &self.shards.copier.deferred_intervals)
     }
 
     /// An epoch of which many holders are needed, if any.
@@ -143,6 +155,9 @@ impl Certificates {
             CertificateOutcome::MissingChanged { first_height } => {
                 node.local.certificates.first_missing_height = first_height;
             }
+            CertificateOutcome::BundlesVerified(intervals) => {
+                node.local.certificates.set_verified_intervals(intervals)
+            }
             CertificateOutcome::FirstHand(heights) => self.deliveries.first_hand_heights.extend(heights),
             CertificateOutcome::Inherited { next_height } => {
                 self.inherited = Some(InheritedBlocks::new(next_height))
@@ -166,9 +181,13 @@ impl Certificates {
                 }
             }
             CertificateOutcome::Recovered { interval, liars, result } => {
+                let certificates = result.iter().flatten();
+                self.fetched_bytes +=
+                    certificates.map(|(_, certificate)| certificate.0.len() as u64).sum::<u64>();
                 self.shards.handle_recovered(node, peering, fetcher, actions, interval, liars, result)
             }
             CertificateOutcome::Described { interval, description } => {
+                self.sizes.set_description(interval, &description);
                 self.shards.set_description(interval, description)
             }
         }
@@ -200,10 +219,14 @@ impl Certificates {
                 }
                 if has_changed {
                     fetcher.credit_peer(peering, source, 0);
+                    self.fetched_bytes += byte_count;
                 }
             }
             (request, CertificateResponse::Shards(reports)) => {
-                self.shards.add_response(node, peering, fetcher, source, &request, reports)
+                if self.shards.add_response(node, peering, fetcher, source, &request, reports) {
+                    fetcher.credit_peer(peering, source, 0);
+                    self.fetched_bytes += byte_count;
+                }
             }
             (request, response) => unreachable!("{response:?} is no response to {request:?}"),
         }
@@ -239,9 +262,11 @@ impl Certificates {
         let intervals = last_heights.iter().map(|&height| get_interval(height));
         self.shards.claimed_intervals =
             intervals.filter(|&interval| self.sync.has_coded_claim(interval)).collect();
-        self.sync.poll(node, fetcher, actions, &last_heights, |height| {
-            self.deliveries.needed_heights.contains(&height)
-        });
+        self.sizes.poll(node, actions);
+        let copier = &mut self.shards.copier;
+        copier.poll(node, fetcher, actions, self.sizes.get_shard_bytes(), self.is_copying_slice);
+        let is_awaited = |height| self.deliveries.needed_heights.contains(&height);
+        self.sync.poll(node, fetcher, actions, &last_heights, is_awaited, &copier.deferred_intervals);
         self.shards.poll(node, peering, fetcher, actions);
     }
 }

@@ -259,7 +259,8 @@ impl CertificateSync {
         has_changed.then_some(added_heights)
     }
 
-    /// Deliveries wait in the intervals of `last_heights`, for the certificates that `is_awaited` accepts.
+    /// Deliveries wait in the intervals of `last_heights`, for the certificates that `is_awaited` accepts. Only they cause
+    /// a request for one of the `deferred_intervals`.
     pub(super) fn poll(
         &mut self,
         node: &NodeState,
@@ -267,6 +268,7 @@ impl CertificateSync {
         actions: &mut Actions,
         last_heights: &[u64],
         is_awaited: impl Fn(u64) -> bool,
+        deferred_intervals: &RangeSet<u64>,
     ) {
         self.sources.retain(|&connection, source| {
             fetcher
@@ -276,7 +278,7 @@ impl CertificateSync {
                 .is_some()
         });
         self.cancel_obsolete_requests(fetcher, actions);
-        self.request_certificates(node, fetcher, actions, last_heights, &is_awaited);
+        self.request_certificates(node, fetcher, actions, last_heights, &is_awaited, deferred_intervals);
         let held_weight = node.local.certificates.total_weight;
         for &height in last_heights {
             let start = get_interval(height) / PAGE_INTERVAL_COUNT * PAGE_INTERVAL_COUNT;
@@ -370,6 +372,7 @@ impl CertificateSync {
         actions: &mut Actions,
         last_heights: &[u64],
         is_awaited: &impl Fn(u64) -> bool,
+        deferred_intervals: &RangeSet<u64>,
     ) {
         let is_reader = node.local.role == Role::Reader;
         let (now, mut open_requests) = (node.get_time(), self.list_open_requests(node, fetcher));
@@ -381,8 +384,9 @@ impl CertificateSync {
             let claims = &self.sources[&connection].claims;
             let awaited_claims =
                 last_heights.iter().filter_map(|&height| claims.get_key_value(&get_interval(height)));
-            let raw_claims =
-                awaited_claims.chain(claims.iter().filter(|_| !is_reader)).filter(|entry| entry.1.has_raw);
+            let other_claims =
+                claims.iter().filter(|entry| !is_reader && !deferred_intervals.contains(entry.0));
+            let raw_claims = awaited_claims.chain(other_claims).filter(|entry| entry.1.has_raw);
             for interval in Vec::from_iter(raw_claims.take(2 * MAX_ACTIVE_COUNT).map(|entry| *entry.0)) {
                 let active_requests = open_requests.iter().filter(|request| request.is_on_time);
                 if active_requests.clone().count() >= MAX_ACTIVE_COUNT {

@@ -34,7 +34,7 @@ const REBUILD_COST: f64 = 1.5;
 /// The most droplets that the test of one droplet downloads.
 const MAX_TEST_DROPLET_COUNT: u64 = 8;
 /// A test or check that gains no symbol for this long ends without a verdict.
-const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// After a report that refuted nothing, the time until the next check of any report. It also bounds one check.
 const REPORT_INTERVAL: Duration = Duration::from_hours(1);
 /// The same for reports from the same subnet.
@@ -322,7 +322,7 @@ fn has_key_manifest(node: &NodeState, epoch: u64) -> bool {
 }
 
 /// An epoch that only an archive has would arrive raw, and stay on disk beyond the storage cap.
-fn is_rebuildable(node: &NodeState, epoch: u64) -> bool {
+pub(super) fn is_rebuildable(node: &NodeState, epoch: u64) -> bool {
     node.local.is_saved(epoch)
         || !node.local.get_inventory().statements.get_attested(Topic::Archived).contains(&epoch)
 }
@@ -355,10 +355,13 @@ fn draw_droplet_test(
 /// The alarm of a node that has disabled a key.
 pub(crate) fn describe_key_alarm(inventory: &Inventory) -> Option<String> {
     let disabled_keys = inventory.statements.get_disabled_keys();
-    let Refutation { epoch, slice } = disabled_keys.values().next()?;
+    let refutation @ Refutation { epoch, slice } = disabled_keys.values().next()?;
+    let subject = match refutation.get_interval() {
+        Some(interval) => format!("the certificate bundle of interval {interval}"),
+        None => format!("the manifest of epoch {epoch} at slice {slice}"),
+    };
     let keys = Vec::from_iter(disabled_keys.keys().map(hex::encode)).join(", ");
     Some(format!(
-        "the headers refute the manifest of epoch {epoch} at slice {slice}; replace its signers in manifests.keys of \
-         the genesis file: {keys}"
+        "the headers refute {subject}; replace its signers in manifests.keys of the genesis file: {keys}"
     ))
 }

@@ -20,6 +20,7 @@ use super::sync::{find_offered_manifests, request_manifests};
 use crate::fetch::Requester;
 use crate::history::slices::{SliceKeeper, are_ids_scarce, has_draw_left};
 use crate::peers::Peering;
+use crate::ranges::subtract_ranges;
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
 use crate::wire::event::Actions;
@@ -192,7 +193,7 @@ impl SliceJoin {
         let awaited_epoch = self.seal_wait.find_awaited_epoch(node, &mut fetcher.rng);
         self.deferred_epochs
             .extend(awaited_epoch.filter(|epoch| missing.contains(epoch)).map(|epoch| epoch..epoch + 1));
-        let rebuilt_epochs = subtract_epochs(&missing, &self.deferred_epochs);
+        let rebuilt_epochs = subtract_ranges(&missing, &self.deferred_epochs);
         if !is_rebuild_cheap(node, &rebuilt_epochs) {
             if !self.has_failed() {
                 self.cause = JoinCause::NoManifests;
@@ -279,7 +280,7 @@ impl SliceJoin {
         if !has_timed_out(node, fetcher, waiting_since, MANIFEST_TIMEOUT) {
             epochs.extend(find_offered_manifests(node, fetcher));
         }
-        subtract_epochs(&(missing & &epochs), &self.certified_epochs)
+        subtract_ranges(&(missing & &epochs), &self.certified_epochs)
     }
 
     fn has_failed(&self) -> bool {
@@ -306,7 +307,7 @@ impl SliceJoin {
         let can_redraw = node.is_provisional() && !is_rebuild_cheap(node, needed);
         let local = &node.local;
         // A slice of a raw epoch is encoded again at no cost.
-        let discarded = subtract_epochs(&local.get_inventory().slice_epochs, local.get_complete_raw_epochs());
+        let discarded = subtract_ranges(&local.get_inventory().slice_epochs, local.get_complete_raw_epochs());
         let discarded_bytes = if can_redraw { node.count_slice_bytes(&discarded) } else { 0 };
         let attempt = self.attempt.get_or_insert_with(|| Attempt::new(now, droplet_count));
         if self.certified_epochs.is_empty() {
@@ -387,13 +388,9 @@ impl SliceJoin {
     }
 }
 
-fn subtract_epochs(epochs: &RangeSet<u64>, excluded: &RangeSet<u64>) -> RangeSet<u64> {
-    epochs.iter().flat_map(|epochs| excluded.gaps(epochs)).collect()
-}
-
 /// Those of `epochs` that no challenge or audit of this node has found saved. Neither counts the node itself.
 fn find_unsaved_epochs(node: &NodeState, epochs: &RangeSet<u64>) -> RangeSet<u64> {
-    subtract_epochs(epochs, &(&node.local.get_inventory().saved_epochs | &node.proofs.estimated_epochs))
+    subtract_ranges(epochs, &(&node.local.get_inventory().saved_epochs | &node.proofs.estimated_epochs))
 }
 
 /// Those of `epochs` that only an archive may have. The node waits for it, since a rebuild could not succeed.

@@ -11,6 +11,7 @@ mod seal_wait;
 mod stall;
 mod statements;
 mod sync;
+mod verification;
 
 use cistern_code::Buffer;
 
@@ -19,6 +20,8 @@ pub(crate) use self::checks::describe_key_alarm;
 use self::gossip::SignatureGossip;
 pub(crate) use self::join::{JoinCause, SliceJoin};
 use self::statements::StatementSync;
+pub(crate) use self::statements::list_unfetched_indices;
+use self::verification::HistoryVerifier;
 use super::slices::SliceKeeper;
 use crate::fetch::{PendingRequest, Requester};
 use crate::peers::Peering;
@@ -38,6 +41,7 @@ pub(crate) struct Manifests {
     pub(crate) statements: StatementSync,
     pub(crate) checker: ManifestChecker,
     pub(crate) join: SliceJoin,
+    pub(crate) verifier: HistoryVerifier,
 }
 
 impl Manifests {

@@ -17,8 +17,9 @@ impl Protocol {
         let is_copy_idle = self.retention.has_joined || self.manifests.join.lacks_manifests(node.get_time());
         let checker = &mut self.manifests.checker;
         checker.review_checks(node, fetcher, &self.rebuild, &mut self.reads, is_copy_idle);
+        self.manifests.verifier.review_epochs(node, &self.rebuild, self.retention.has_joined);
         (self.needs.checked_epoch, self.needs.reads.test) =
-            (checker.get_checked_epoch(), checker.get_tested_symbols());
+            (checker.get_checked_epoch().or(self.manifests.verifier.epoch), checker.get_tested_symbols());
         if self.announcer.set_tested_epochs(checker.list_tested_epochs()) {
             self.announcer.refresh(node);
         }

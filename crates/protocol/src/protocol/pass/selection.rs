@@ -30,6 +30,7 @@ impl Protocol {
         );
         self.bodies.probe.retain_verified_epochs(node, fetcher, &mut self.needs.reserve_blocked_epochs);
         self.needs.idle_epochs.extend(self.postponement.get_unavailable_epochs().iter().cloned());
+        self.needs.idle_epochs.extend(self.manifests.verifier.epoch.map(|epoch| epoch..epoch + 1));
         self.needs.watch_raw_progress(node, fetcher, &self.bodies);
         self.coverage.follow_join(&mut self.manifests.join);
         self.coverage.review_needs(

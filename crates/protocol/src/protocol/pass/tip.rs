@@ -29,6 +29,7 @@ impl Protocol {
     pub(super) fn poll_certificates(&mut self, is_review_due: bool) {
         let Self { node, peering, fetcher, actions, .. } = self;
         self.certificates.set_audit_count(self.coverage.count_started_audits());
+        self.certificates.is_copying_slice = !self.manifests.join.get_deferred_epochs().is_empty();
         let stream_heights = self.streams.iter_heights().map(|entry| entry.1);
         self.certificates.poll(node, peering, fetcher, actions, stream_heights, is_review_due);
     }
@@ -43,9 +44,9 @@ impl Protocol {
         let node = &self.node;
         // A node that announces `Syncing` is no witness, and an epoch may stay unavailable for good.
         let unavailable_epochs = self.postponement.get_unavailable_epochs();
-        let is_fetching_history =
-            self.needs.coded_epochs.iter().any(|epoch| !unavailable_epochs.contains(epoch))
-                || !self.manifests.join.get_deferred_epochs().is_empty();
+        let is_fetching_history = self.needs.coded_epochs.iter().any(|&epoch| {
+            !unavailable_epochs.contains(&epoch) && self.manifests.verifier.epoch != Some(epoch)
+        }) || !self.manifests.join.get_deferred_epochs().is_empty();
         self.load.update(node.get_time(), &node.local, is_fetching_history, self.serving.is_contended());
         let is_catching_up = self.certificates.is_catching_up(node);
         self.announcer.set_load(node, if is_catching_up { Load::Syncing } else { self.load.get_load() });

@@ -7,7 +7,8 @@ use cistern_code::certificates::{CertificateBundle, CertificateShard, HeightMask
 use cistern_ledger::Certificate;
 use cistern_protocol::peers::TEMPORARY_PEER_FLAG;
 use cistern_protocol::{
-    Action, Announcement, CertificateJob, CertificateOutcome, Event, IntervalReport, Job, StreamId,
+    Action, Announcement, CertificateJob, CertificateOutcome, Config, Event, IntervalReport, Job, JoinConfig,
+    StreamId,
 };
 
 use super::delivery::{SECOND, list_deniers, start_node};
@@ -447,6 +448,26 @@ fn start_shard_holder(bundle: &CertificateBundle, peers: &[Vec<ScriptedPeer>]) -
     let mut harness = Harness::new(summary, false, peers);
     harness.description.held_roots.push(bundle.get_root());
     harness
+}
+
+#[test]
+fn signer_decodes_the_bundle_of_a_copied_shard_whose_root_is_not_attested() {
+    let (bundle, other_bundle) = (create_bundle(20, 0), create_bundle(20, 1));
+    for (is_signer, is_verified, expected_count) in [(true, false, 1), (true, true, 0), (false, false, 0)] {
+        let config = Config { join: JoinConfig { is_signer, ..Default::default() }, ..create_config() };
+        let summary = IntervalSummary { coded_heights: bundle.get_heights(), ..Default::default() };
+        let peers = [list_distinct_holders(&bundle, 100), list_distinct_holders(&other_bundle, 70)];
+        let mut harness = Harness::with_config(config, summary, false, &peers);
+        harness.description.held_roots.push(bundle.get_root());
+        let intervals = is_verified.then_some(0..1).into_iter().collect();
+        harness.events.push_back(create_outcome(CertificateOutcome::BundlesVerified(intervals)));
+        harness.run_for(RUN_TIME / 4);
+        assert_eq!(harness.decoded_bundles, vec![(bundle.get_root(), false); expected_count]);
+        assert_eq!(
+            harness.get_status().certificates.copied_certificate_count,
+            if is_verified { 0 } else { 20 }
+        );
+    }
 }
 
 #[test]

@@ -107,6 +107,7 @@ impl NodeRecord {
         liar_banned_count: usize,
     ) -> FinishedNode<'_> {
         FinishedNode {
+            copied_certificate_count: 0,
             coverage: Default::default(),
             plan,
             lacked_heights: self.lacked_heights,

@@ -50,6 +50,10 @@ impl Shards {
                 self.offers.record_failure(node, peering, fetcher, fetch.interval)
             }
             Purpose::Audit => self.audit.intervals.remove(fetch.interval..fetch.interval + 1),
+            Purpose::Verify => {
+                self.copier.record_check_failure(node, fetch.interval);
+                self.audit.intervals.insert(fetch.interval..fetch.interval + 1)
+            }
             Purpose::Archive | Purpose::Prune => {}
         }
         false
@@ -90,6 +94,11 @@ impl Shards {
                 self.audit.intervals.remove(interval..interval + 1)
             }
             Purpose::Audit => {}
+            Purpose::Verify => {
+                let mut bundles = select_bundles(fetch, fetch.needed_heights, HeightMask::default());
+                bundles.retain(|(root, _)| get_held_roots(fetch).contains(root));
+                fetch.decode_bundles(fetcher, actions, bundles)
+            }
         }
     }
 
@@ -112,7 +121,7 @@ impl Shards {
             }
             // Peers that agree on one bundle have no certificate that would change it.
             Purpose::Prune if fetch.responses.groups.len() > 1 => heights = !HeightMask::default(),
-            Purpose::Prune | Purpose::Archive => return,
+            Purpose::Prune | Purpose::Archive | Purpose::Verify => return,
             Purpose::Read | Purpose::Adopt => {}
         }
         let holders = fetch.responses.list_raw_holders(|raw_heights| raw_heights.overlaps(heights));
@@ -151,8 +160,11 @@ fn find_unsupported_heights(
     fetcher: &Fetcher,
     fetch: &ShardFetch,
 ) -> HeightMask {
-    let held_roots = fetch.description.as_ref().map_or(&[][..], |description| &description.held_roots);
-    fetch.responses.find_unsupported_heights(node, peering, fetcher, fetch.interval, held_roots)
+    fetch.responses.find_unsupported_heights(node, peering, fetcher, fetch.interval, get_held_roots(fetch))
+}
+
+fn get_held_roots(fetch: &ShardFetch) -> &[BundleRoot] {
+    fetch.description.as_ref().map_or(&[], |description| &description.held_roots)
 }
 
 /// A response ends at the payload limit, so a node whose variants of more certificates than that must agree with its

@@ -1,11 +1,12 @@
 //! Decides for which intervals shards are fetched, and what they allow. See `docs/certificate-shards.md`.
 //!
-//! Each interval has a fetch of its own. Certificates that are new to the node are stored raw, so only a proof of
-//! holders ever replaces them by a shard.
+//! Each interval has a fetch of its own. Certificates that are new to the node are stored raw, and only a proof of
+//! holders replaces them by a shard. A root that the manifest keys have signed stands for their signers' proof.
 
 mod audit;
 mod backoff;
 mod cache;
+mod copy;
 mod evaluation;
 mod fetch;
 mod offers;
@@ -23,6 +24,7 @@ use rangemap::RangeSet;
 
 use self::audit::ShardAudit;
 use self::cache::RecoveryCache;
+use self::copy::ShardCopier;
 use self::fetch::{DIAL_TIME, ShardFetch};
 use self::offers::Offers;
 use self::proof::{check_dialability, prepare_proof};
@@ -58,10 +60,12 @@ enum Purpose {
     Prune,
     /// The node lacks scheduled certificates that are only coded.
     Adopt,
+    /// The node verifies the signatures of a bundle whose shard it has copied.
+    Verify,
 }
 
-const PURPOSES: [Purpose; 5] =
-    [Purpose::Read, Purpose::Archive, Purpose::Audit, Purpose::Prune, Purpose::Adopt];
+const PURPOSES: [Purpose; 6] =
+    [Purpose::Read, Purpose::Archive, Purpose::Audit, Purpose::Prune, Purpose::Adopt, Purpose::Verify];
 
 impl Purpose {
     /// Whether it needs the response of every peer, and not only 64 shards.
@@ -100,6 +104,7 @@ pub(super) struct Shards {
     cache: RecoveryCache,
     offers: Offers,
     audit: ShardAudit,
+    pub(super) copier: ShardCopier,
 }
 
 impl Shards {
@@ -172,19 +177,23 @@ impl Shards {
         }
     }
 
+    /// Returns whether the response has become a copy.
     pub(super) fn add_response(
         &mut self,
         node: &NodeState,
         peering: &Peering,
-        fetcher: &Fetcher,
+        fetcher: &mut Fetcher,
         source: ConnectionId,
         request: &Request,
         reports: Vec<IntervalReport>,
-    ) {
+    ) -> bool {
+        let report = reports.into_iter().next().unwrap_or_default();
+        let is_copy = self.copier.handle_response(node, fetcher, (source, request), &report);
         if let Some(fetch) = self.fetches.iter_mut().find(|fetch| fetch.request == *request) {
-            fetch.add_report(node, peering, fetcher, source, reports.into_iter().next().unwrap_or_default());
+            fetch.add_report(node, peering, fetcher, source, report);
             self.limit_memory(node);
         }
+        is_copy
     }
 
     pub(super) fn handle_recovered(
@@ -251,6 +260,7 @@ impl Shards {
         let is_obsolete = |claim: &PendingRequest| {
             matches!(claim.request, Request::CertificateShards { .. })
                 && self.fetches.iter().all(|fetch| fetch.request != claim.request)
+                && !self.copier.is_needed(node, &claim.request)
         };
         fetcher.requests.cancel_claims(Requester::Certificates, is_obsolete, actions);
         self.fetches.sort_by_key(|fetch| fetch.purpose != Purpose::Read);
@@ -300,6 +310,9 @@ impl Shards {
                 summary.raw_heights
             }
             Purpose::Adopt if self.offers.contains(interval) => get_missing_heights(node, interval),
+            Purpose::Verify if self.copier.checked_intervals.contains(&interval) => {
+                summary.get_pruned_heights()
+            }
             _ => HeightMask::default(),
         }
     }
@@ -342,7 +355,7 @@ impl Shards {
         count_fetches(purpose) == 0
             || match purpose {
                 Purpose::Read => count_fetches(purpose) < max_count.min(MAX_READ_COUNT),
-                Purpose::Archive | Purpose::Prune | Purpose::Adopt
+                Purpose::Archive | Purpose::Prune | Purpose::Adopt | Purpose::Verify
                     if self.cursors[purpose as usize].has_failed =>
                 {
                     false
@@ -384,7 +397,11 @@ impl Shards {
             Purpose::Prune => self
                 .find_prunable_interval(node)
                 .filter(|&interval| prepare_proof(node, peering, fetcher, interval)),
-            Purpose::Adopt => self.offers.draw_interval(node, peering, fetcher, next_interval, needs_fetch),
+            Purpose::Adopt => self.offers.draw_interval(node, peering, fetcher, next_interval, |interval| {
+                !self.copier.deferred_intervals.contains(&interval) && needs_fetch(interval)
+            }),
+            Purpose::Verify => (self.find_interval(node, purpose, &self.copier.checked_intervals))
+                .filter(|_| self.copier.check_backoff.has_elapsed(node.get_time())),
             Purpose::Archive => {
                 let entries = self.archived_heights.range(next_interval..).chain(&self.archived_heights);
                 entries.map(|entry| *entry.0).find(|&interval| needs_fetch(interval))
