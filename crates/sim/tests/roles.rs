@@ -1,12 +1,12 @@
 //! The traffic of storage nodes and readers across a seal.
 
 use cistern_scenario::spec::Scenario;
-use cistern_sim::report::SimulationReport;
+use cistern_sim::report::Sample;
 use cistern_sim::{Options, run_simulation};
 
 const EPOCH_BYTES: f64 = (16 << 20) as f64;
 
-/// Every slice id has one full holder. The fourth new block seals the third epoch.
+/// Every slice id has one full holder. The third epoch is sealed after the joins.
 const NETWORK: &str = r#"
     timeout_s = 30
     duration_s = 30
@@ -28,19 +28,19 @@ const NETWORK: &str = r#"
     manifests = true
 "#;
 
-/// Returns the bytes that a node of `group` has received from `start_s` on. Each sample covers one second.
-fn count_received_bytes(report: &SimulationReport, group: &str, start_s: f64) -> f64 {
-    let samples = report.profiles[group].series.iter().filter(|sample| sample.time_s > start_s);
-    samples.map(|sample| sample.download_bytes_per_s).sum()
-}
-
 #[test]
 fn storage_node_copies_its_new_slice_and_reader_fetches_only_its_output() {
     let report = run_simulation(&Scenario::parse(NETWORK).unwrap(), &Options::default()).unwrap();
     assert!(report.has_passed(), "{report}");
-    let slice_bytes = EPOCH_BYTES * 12.0 / 1024.0;
-    let storage_bytes = count_received_bytes(&report, "storage", 5.0);
-    assert!((slice_bytes..EPOCH_BYTES / 4.0).contains(&storage_bytes), "{storage_bytes}: {report}");
-    assert!(count_received_bytes(&report, "reader", 0.0) < EPOCH_BYTES / 20.0, "{report}");
-    assert!(count_received_bytes(&report, "indexer", 0.0) < 4.0 * EPOCH_BYTES, "{report}");
+    // Each sample covers one second.
+    let sum_rates = |group: &str, get_rate: fn(&Sample) -> f64| {
+        report.profiles[group].series.iter().map(get_rate).sum::<f64>()
+    };
+    let slice_count =
+        sum_rates("storage", |sample| sample.resolving_bytes_per_s) / (EPOCH_BYTES * 12.0 / 1024.0);
+    assert!((3.0..3.5).contains(&slice_count), "{slice_count}: {report}");
+    for (group, max_epoch_count) in [("storage", 0.1), ("reader", 0.05), ("indexer", 4.0)] {
+        let epoch_count = sum_rates(group, |sample| sample.download_bytes_per_s) / EPOCH_BYTES;
+        assert!(epoch_count < max_epoch_count, "{group} received {epoch_count} epochs: {report}");
+    }
 }
