@@ -60,10 +60,7 @@ pub(super) async fn convert_error<T>(
     let error = if is_absent {
         ApiError::new(StatusCode::NOT_FOUND, error)
     } else {
-        ApiError::new(
-            StatusCode::SERVICE_UNAVAILABLE,
-            format!("the node has not been ready yet, and {error}"),
-        )
+        ApiError::new(StatusCode::SERVICE_UNAVAILABLE, format!("the node is not ready, and {error}"))
     };
     Err(error.with_next_height(next_height))
 }
