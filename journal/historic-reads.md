@@ -77,3 +77,26 @@ speed was not measured. An epoch of 1,280 MiB within the default limit of 1 GiB 
 
 With the host 45% busy, one run of `reads.toml` on processes had a p50 of 1.08 s, a p99 of 2.62 s, a median ratio of 2.13
 and no failed read. The collapse on a saturated host remains undiagnosed.
+
+## Reads in a stampede
+
+`scenarios/simulated/reads-in-rejoin-quarter.toml` for 120 s (56 reads), with `--tick-ms 5`. A droplet then takes 2 s at the median and
+over 10 s in the tail, and a third of the holders lie, so a read takes several rounds. A request counted as late only after two typical
+latencies, which the engine had estimated at over 5 s from pieces. The download ratio includes the new blocks that arrive meanwhile.
+
+| While a third of the peers are loaded | p50, s | Slowest, s | Median ratio |
+| --- | --- | --- | --- |
+| Before (150 s, 71 reads) | 22.5 | 22 fail at 30 s | 15 |
+| Holders give reads a weight of 4, and a request's cost grows with its age against a latency of 2 s | 11.9 | 24.2 | 12 |
+| That with 1 s, and up to 64 requests | 8.8 | 24.5 | 17 |
+| With 2 s, 64 requests, a weight of 16, and proven holders preferred from the start | 9.8 | 22.2 | 16 |
+| 1.5 s, a weight of 8, and **a second plan** that pays 60 for a droplet of the first | 7.6 | 17.1 | 17 |
+| It pays 200, and proven holders are preferred from the start | 8.4 | 15.7 | 16 |
+| It pays 30, with 1 s | 7.9 | 14.8 | 17 |
+| The first of these three, with holders whose slots shrink 7 times as fast | 7.0 | 16.7 | 16 |
+| A second plan that pays 60, proven holders from the start, and no weight: **chosen** | 9.1 | 16.1 | 17 |
+
+The weight was dropped because any client could claim it, for any number of requests.
+
+The target of 5 s at the median is missed. A false droplet shows only when its neighbors are verified, so a lie costs a further round of
+about 2.5 s, whatever the priority at the holder. Manifests would show it on arrival; that was not built.

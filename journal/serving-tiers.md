@@ -24,3 +24,21 @@ have a bounded share ([the table](../docs/peering.md#serving)).
 | `greedy-third` | 47 s | **55 s** |
 
 A lone newcomer has only new connections, so that probation put it behind greedy peers. Probation now needs a further key at an address.
+
+## Later changes
+
+`dunmere-quarter.toml`, seed 9, whose limit is about 135 s. Builds that differ only in noise vary by about 5 s and 2 blocks.
+
+| Change, each on top of the last kept one | Newcomers, s | Returning, s | Lag p50, p99, max | Verdict |
+| --- | --- | --- | --- | --- |
+| Probation only for further keys, for 30 s | 191, 196 | 151, 157 | 3, 6, 11; 3, 6, 9 | `greedy-third` takes 49 s |
+| Twice the share for clients that supply nothing, and a hedge for a late body's last four pieces | 195 | 166 | 2, 4, 6 | Kept; not measured apart |
+| Deep queues for stored data go to the last tier, which no longer counts as load | 191 | 147 | 3, 6, 7 | Kept: joiners offer symbols again |
+| **The last tier waits while the uplink is mostly busy** | **175** | **142** | 3, 6, 7 | Kept |
+| Slots shrink 7 times as fast under a standing queue | 183 | 141 | 3, 5, 11 | |
+
+- **Shares alone barely reduced what liars took:** poisoners got 7.9% of the uplinks instead of 8.9%, and greedy peers 3.7% as before. A
+  joiner keeps few requests at each holder, so its queue is often empty for a moment. A work-conserving server gave those moments to
+  liars, whose responses then delayed the joiner's next one. With the wait, they get 3.8% and 2.4%.
+- **The follower that lags most has a thin uplink.** It supplies little, and so shares a tier with the stallers.
+- **A weight of 1/16 for data that a client stores** did nothing against greedy peers, and made a reader's third droplet wait 10 to 20 s.

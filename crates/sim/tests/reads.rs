@@ -98,3 +98,12 @@ reads = { group = "reader", rate_per_s = 2.0, zipf_exponent = 0.0, deadline_s = 
     let (_, reads) = simulate_network(head, "128 MiB");
     assert!(reads.count >= 30 && reads.failed_count == 0, "{reads}");
 }
+
+#[test]
+fn reads_pass_a_stampede() {
+    let text = include_str!("../../../scenarios/simulated/reads-in-rejoin-quarter.toml");
+    let scenario = Scenario { duration_s: Some(45.0), ..Scenario::parse(text).unwrap() };
+    let report = run_simulation(&scenario, &Options { tick_ms: Some(5.0), ..Options::default() }).unwrap();
+    let reads = report.summary.reads.as_ref().unwrap();
+    assert!(reads.failed_count == 0 && reads.latency_s.unwrap().p50 < 15.0, "{report}");
+}

@@ -18,8 +18,6 @@ use crate::wire::ids::{ConnectionId, RequestId};
 const MAX_TAG_COUNT: usize = 4096;
 /// The most credit that idle time earns. A client below its share, such as a read or an audit, thus goes first.
 const MAX_CREDIT_BYTES: f64 = (1 << 20) as f64;
-/// The bytes that the credit covers at a low weight.
-const MIN_CREDIT_BYTES: f64 = (512 << 10) as f64;
 
 pub(super) type QueueKey = (ConnectionId, Class);
 
@@ -52,7 +50,7 @@ impl FairQueue {
         }
         let key = (connection, request.class);
         if !self.queues.contains_key(&key) {
-            let min_tag = self.get_min_tag(&request);
+            let min_tag = self.virtual_time - MAX_CREDIT_BYTES;
             self.tags.entry(flow).and_modify(|tag| *tag = tag.max(min_tag)).or_insert(min_tag);
         }
         self.queues.entry(key).or_default().push_back(request);
@@ -106,7 +104,7 @@ impl FairQueue {
         let request = self.remove_at(key, 0)?;
         let cost = request.byte_count as f64 / request.weight * self.count_sharing_groups(&request) as f64;
         // A flow that has waited for its own client keeps no more credit than an idle one.
-        let tag = (self.get_tag(request.get_flow()) + cost).max(self.get_min_tag(&request));
+        let tag = (self.get_tag(request.get_flow()) + cost).max(self.virtual_time - MAX_CREDIT_BYTES);
         self.tags.insert(request.get_flow(), tag);
         Some(request)
     }
@@ -154,10 +152,6 @@ impl FairQueue {
             self.queues.remove(&key);
         }
         request
-    }
-
-    fn get_min_tag(&self, request: &ClassifiedRequest) -> f64 {
-        self.virtual_time - MAX_CREDIT_BYTES.max(MIN_CREDIT_BYTES / request.weight)
     }
 
     fn get_tag(&self, flow: FlowId) -> f64 {

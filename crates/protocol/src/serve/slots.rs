@@ -65,6 +65,10 @@ impl Slots {
         self.busy_fraction < MAX_SLOW_START_BUSY_FRACTION
     }
 
+    pub(super) fn is_mostly_busy(&self) -> bool {
+        self.busy_fraction > MIN_VISIBLE_BUSY_FRACTION
+    }
+
     /// Records that a client has got a response while a request waited for a slot.
     pub(super) fn record_delivery(&mut self, byte_count: u64) {
         if self.is_in_slow_start() && self.overloaded_since.is_none() {
@@ -113,7 +117,7 @@ impl Slots {
     /// Echoes pass the queue of an upload limit, and of a router with fair queueing. Only longer responses then show
     /// that the uplink is full. If fewer slots do not shorten them, their clients are the cause.
     fn detect_hidden_overload(&mut self, now: Duration, responses: &Responses) {
-        if self.busy_fraction > MIN_VISIBLE_BUSY_FRACTION {
+        if self.is_mostly_busy() {
             self.queue_visible_until = now + MAX_QUEUE_LIFETIME;
         }
         let Some(duration) = responses.typical_duration else { return };

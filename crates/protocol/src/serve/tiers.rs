@@ -24,8 +24,8 @@ const PROBATION_TIME: Duration = Duration::from_secs(30);
 const MAX_ADDRESS_COUNT: usize = 3584;
 /// Each supplied byte earns this many in [`Tier::SupplierRelay`], so one piece earns about one body.
 const RECIPROCATION_FACTOR: u64 = 32;
-/// The weight of a request for data that its client claims to store. A read fits in the credit of an idle flow.
-const STORED_DATA_WEIGHT: f64 = 1.0 / 16.0;
+/// A read has fewer requests than this at one holder. Further ones for data that their client stores are spare.
+const MAX_READ_REQUEST_COUNT: usize = 4;
 
 /// What the server knows of the sender of a request.
 #[derive(Clone, Copy, Debug)]
@@ -62,19 +62,18 @@ pub(super) enum Tier {
     Relay,
     /// Droplets, old bodies and metadata.
     History,
-    /// Bodies and droplets for a client that may have changed its key.
-    Probation,
+    /// Bodies and droplets for a client that may have changed its key, or that requests much of what it stores.
+    Spare,
 }
 
-const TIERS: [Tier; 4] = [Tier::SupplierRelay, Tier::Relay, Tier::History, Tier::Probation];
+const TIERS: [Tier; 4] = [Tier::SupplierRelay, Tier::Relay, Tier::History, Tier::Spare];
 
 impl Tier {
     fn get_share(self) -> f64 {
         match self {
             Self::SupplierRelay => 2.0,
-            Self::Relay => 0.5,
-            Self::History => 1.0,
-            Self::Probation => 1.0 / 32.0,
+            Self::Relay | Self::History => 1.0,
+            Self::Spare => 1.0 / 32.0,
         }
     }
 }
@@ -97,8 +96,9 @@ impl TieredQueue {
         self.queues.iter().all(FairQueue::is_empty)
     }
 
+    /// Omits [`Tier::Spare`], which is no load.
     pub(super) fn iter_keys(&self) -> impl Iterator<Item = QueueKey> {
-        self.queues.iter().flat_map(FairQueue::iter_keys)
+        self.queues[..Tier::Spare as usize].iter().flat_map(FairQueue::iter_keys)
     }
 
     pub(super) fn count_requests(&self, connection: ConnectionId) -> usize {
@@ -118,13 +118,12 @@ impl TieredQueue {
         let is_further_key = *self.first_keys.entry(peer.address.ip()).or_insert(peer.key) != peer.key;
         let tier = match request.class {
             Class::Metadata => Tier::History,
-            Class::Bulk if standing.stores_data => {
-                request.weight = STORED_DATA_WEIGHT;
-                Tier::History
+            Class::Bulk
+                if standing.stores_data && self.count_requests(connection) >= MAX_READ_REQUEST_COUNT =>
+            {
+                Tier::Spare
             }
-            _ if is_further_key && !has_supplied && standing.connection_age < PROBATION_TIME => {
-                Tier::Probation
-            }
+            _ if is_further_key && !has_supplied && standing.connection_age < PROBATION_TIME => Tier::Spare,
             Class::Bulk => Tier::History,
             Class::Relay
                 if has_supplied && reciprocated_bytes < RECIPROCATION_FACTOR * standing.supplied_bytes =>
@@ -135,6 +134,11 @@ impl TieredQueue {
         };
         request.tier = Some(tier);
         self.queues[tier as usize].push(connection, request);
+    }
+
+    /// Whether [`Tier::Spare`] has had more than its share.
+    pub(super) fn is_spare_ahead(&self) -> bool {
+        self.tags[Tier::Spare as usize] > self.virtual_time
     }
 
     /// Returns the first result of `find_key`, which visits the tiers in the order in which they are due.

@@ -10,6 +10,7 @@ use crate::wire::ids::PeerKey;
 use crate::wire::message::MAX_NEW_BLOCK_COUNT;
 
 const RESPONSE_BYTES: usize = 64 << 10;
+const OUTSTANDING_COUNT: usize = 8;
 const RESPONSE_COUNT: usize = 1000;
 /// All later clients change their key after their first request.
 const FIRST_CLIENT_COUNT: usize = 4;
@@ -28,7 +29,7 @@ fn create_droplet(_: u64) -> Request {
     DROPLET
 }
 
-/// Keeps four requests of each client outstanding, and returns the index of the client of each response.
+/// Keeps `OUTSTANDING_COUNT` requests of each client outstanding, and returns the index of the client of each response.
 fn list_served_clients(clients: &[(Standing, CreateRequest)]) -> Vec<usize> {
     let (mut server, actions, now) =
         (ServeQueue::new(MAX_UNSENT_BYTES), &mut Actions::default(), Duration::ZERO);
@@ -41,7 +42,8 @@ fn list_served_clients(clients: &[(Standing, CreateRequest)]) -> Vec<usize> {
         let client = (connection, &PeerInfo { key, ..create_peer(connection) }, standing);
         server.handle_request(now, client, RequestId::new(count, false), create_request(count), actions);
     };
-    (0..4 * clients.len()).for_each(|index| send_request(&mut server, actions, index % clients.len()));
+    (0..OUTSTANDING_COUNT * clients.len())
+        .for_each(|index| send_request(&mut server, actions, index % clients.len()));
     let (mut started, mut served_indices) = (VecDeque::new(), Vec::new());
     while served_indices.len() < RESPONSE_COUNT {
         while let Some(action) = actions.pop() {
@@ -76,9 +78,9 @@ fn new_connections_of_further_keys_divide_a_small_share_and_do_not_starve() {
 #[test]
 fn clients_that_supply_nothing_divide_a_bounded_share_of_relay() {
     let share = measure_share((SUPPLIER, create_piece), (STANDING, create_piece));
-    assert!((0.75..0.85).contains(&share), "suppliers got {share}");
+    assert!((0.6..0.7).contains(&share), "suppliers got {share}");
     let share = measure_share((STANDING, create_droplet), (STANDING, create_piece));
-    assert!((0.45..0.7).contains(&share), "joiners got {share}");
+    assert!((0.3..0.55).contains(&share), "joiners got {share}");
 }
 
 #[test]
@@ -89,7 +91,7 @@ fn one_supplied_piece_earns_a_bounded_priority() {
 }
 
 #[test]
-fn client_that_stores_the_epoch_gets_its_first_droplets_at_once_and_then_a_low_weight() {
+fn client_that_stores_the_epoch_gets_its_first_droplets_at_once_and_then_a_small_share() {
     let create_read: CreateRequest =
         |_| Request::Droplet { epoch: 1, droplet: DropletId { slice: 0, slot: 0 } };
     let clients =
@@ -97,5 +99,5 @@ fn client_that_stores_the_epoch_gets_its_first_droplets_at_once_and_then_a_low_w
     let served_indices = list_served_clients(&clients);
     let count_reads = |indices: &[usize]| indices.iter().filter(|&&index| index == 10).count();
     assert!(count_reads(&served_indices[..8]) >= 2, "{served_indices:?}");
-    assert!((5..20).contains(&count_reads(&served_indices)), "{served_indices:?}");
+    assert!((5..RESPONSE_COUNT / 20).contains(&count_reads(&served_indices)), "{served_indices:?}");
 }

@@ -21,6 +21,11 @@ use crate::wire::piece::{PieceLayout, PieceMask, iter_indices};
 
 /// The scan of a gap ends after this many bodies whose holders are all occupied.
 const MAX_WAITING_BODY_COUNT: usize = 4;
+/// A body is late once the chain has this many headers from its own on.
+const MIN_HEDGED_AGE_BLOCK_COUNT: u64 = 3;
+/// Its last pieces are hedged if they take this many typical latencies.
+const MAX_HEDGED_PIECE_COUNT: u32 = 4;
+const HEDGED_LATENCY_COUNT: f64 = 2.0;
 
 /// What is requested or with the executor.
 #[derive(Debug, Default)]
@@ -181,11 +186,47 @@ impl Assignment<'_> {
         Some(heights.end)
     }
 
+    /// Repeats the slow requests for the last pieces of a follower's late body once. Among loaded peers, the slowest of a body's pieces
+    /// takes ten times as long as the median one.
+    fn hedge_last_pieces(&mut self, height: u64, lacking_pieces: PieceMask) {
+        let (now, Fetcher { peers, requests, .. }) = (self.node.get_time(), &*self.fetcher);
+        let age = self.node.local.get_next_height() - height;
+        if self.load == Load::Syncing
+            || !(MIN_HEDGED_AGE_BLOCK_COUNT..=MAX_NEW_BLOCK_COUNT).contains(&age)
+            || lacking_pieces.count_ones() > MAX_HEDGED_PIECE_COUNT
+            || requests.is_link_limited()
+            || !peers.are_loaded()
+        {
+            return;
+        }
+        let find_hedge = |index| {
+            let request = Request::BodyPiece { height, index };
+            let mut claims = requests.iter_claims(Requester::Bodies).filter(|claim| claim.request == request);
+            let claim = requests.get(claims.next()?.id).filter(|_| claims.next().is_none())?;
+            let latency_s = peers.typical.get_latency_s(claim.byte_count);
+            if claim.estimate_duration_s() < HEDGED_LATENCY_COUNT * latency_s
+                || claim.estimate_remaining_s(now) < latency_s
+            {
+                return None;
+            }
+            let sources = peers.iter_listed(&self.holders).filter(|(source, peer)| {
+                *source != claim.connection && peer.is_reliable(now) && peer.offers_response(&request)
+            });
+            let sources = Vec::from_iter(sources.map(|(source, _)| source));
+            Some((Need::new(Requester::Bodies, self.priority, request, claim.byte_count), sources))
+        };
+        for (need, sources) in Vec::from_iter(iter_indices(lacking_pieces).filter_map(find_hedge)) {
+            self.fetcher.get_engine(self.node, self.actions).fetch_part(need, &sources, |_, _| {});
+        }
+    }
+
     /// Returns whether every piece that a reliable peer offers is now held or requested.
     fn request_pieces(&mut self, height: u64, layout: PieceLayout, due_bytes: u64) -> bool {
         let claimed_pieces = self.claims.pieces.get(&height).copied().unwrap_or(0);
         let needed_pieces = if self.probe_height == Some(height) { 1 } else { layout.get_full_mask() };
-        let mut missing_pieces = needed_pieces & !claimed_pieces & !self.partial_bodies.get_pieces(height);
+        let lacking_pieces = needed_pieces & !self.partial_bodies.get_pieces(height);
+        self.hedge_last_pieces(height, lacking_pieces);
+        let mut missing_pieces = lacking_pieces & !claimed_pieces;
         if missing_pieces == 0 {
             return true;
         }

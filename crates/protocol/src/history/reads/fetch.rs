@@ -8,7 +8,7 @@ use std::time::Duration;
 use cistern_code::{Buffer, DropletGraph, DropletId, SymbolIndex};
 
 use super::PeelSession;
-use super::holders::{Holder, HolderTable};
+use super::holders::{Holder, HolderTable, are_holders_congested};
 use super::planner::{PlannedDroplet, ReadPlanner};
 use crate::fetch::{Lateness, Need, PendingRequest, Priority, Requester};
 use crate::peers::Peering;
@@ -26,6 +26,14 @@ const LAGGING_TIME_FACTOR: f64 = 2.5;
 /// that are needed otherwise, or within `MIN_HEDGED_COUNT`. On a congested link every request lags, also each new one.
 const MAX_HEDGED_FACTOR: usize = 2;
 const MIN_HEDGED_COUNT: usize = 32;
+/// The same among congested holders, where a fetch also requests a second plan (`journal/historic-reads.md`).
+const MIN_CONGESTED_HEDGED_COUNT: usize = 64;
+/// What the second plan pays for a droplet that the first one awaits: about as much as for two other droplets.
+const SHARED_DROPLET_COST: u32 = 60;
+/// Among congested holders, a request's delay is weighed against at most this typical latency.
+const MAX_CONGESTED_LATENCY_S: f64 = 1.5;
+/// Keeps the sum of a plan's costs in range.
+const MAX_ATTEMPT_COST: f64 = 1e5;
 /// Bounds the dials ahead of need that one plan causes.
 const MAX_FALLBACK_DIAL_COUNT: usize = 32;
 /// How long a fetch may have no plan, in case the holders are only busy or not yet known.
@@ -94,6 +102,10 @@ impl SymbolFetch {
         self.attempts.len()
     }
 
+    fn has_received(&self, id: DropletId) -> bool {
+        self.attempts.iter().any(|attempt| attempt.droplet.id == id && attempt.request.is_none())
+    }
+
     fn iter_requests<'a>(&self, fetcher: &'a Fetcher) -> impl Iterator<Item = &'a PendingRequest> {
         self.attempts.iter().filter_map(|attempt| fetcher.requests.get(attempt.request?))
     }
@@ -156,6 +168,7 @@ impl SymbolFetch {
             return 0;
         }
         let is_on_time = self.unstarted.is_empty()
+            && !are_holders_congested(fetcher)
             && self.unplanned_since.is_none()
             && self.iter_requests(fetcher).map(|pending| pending.lateness).max() == Some(Lateness::OnTime);
         if !self.is_plan_valid || !is_on_time && now >= self.replan_at {
@@ -228,9 +241,11 @@ impl SymbolFetch {
         };
         let ((mut unstarted, mut plan, mut targets), mut fallback) = (find_plan(true), Vec::new());
         let pending_count = self.iter_requests(fetcher).filter(|pending| is_awaited(pending)).count();
+        let min_hedged_count =
+            if holders.is_congested { MIN_CONGESTED_HEDGED_COUNT } else { MIN_HEDGED_COUNT };
         let request_count = pending_count + unstarted.len();
         let exceeds_memory = plan.is_none() || self.attempts.len() + unstarted.len() > max_droplet_count;
-        if pending_count > 0 && (exceeds_memory || request_count > MIN_HEDGED_COUNT) {
+        if pending_count > 0 && (exceeds_memory || request_count > min_hedged_count) {
             let unhedged = find_plan(false);
             if unhedged
                 .1
@@ -240,7 +255,19 @@ impl SymbolFetch {
                 (unstarted, plan, targets) = unhedged;
             }
         }
-        if !unstarted.is_empty() {
+        if let Some(plan) = plan.as_ref().filter(|_| holders.is_congested) {
+            let is_missing = |id| plan.iter().any(|droplet| droplet.id == id) && !self.has_received(id);
+            let get_cost =
+                |id| Some(select_source(id, true)?.0 + u32::from(is_missing(id)) * SHARED_DROPLET_COST);
+            let mut second = list_unstarted(&self.planner.plan_droplets(targets, is_cached, get_cost), true);
+            second.retain(|(droplet, _)| !is_missing(droplet.id));
+            let new_count = unstarted.len() + second.len();
+            if pending_count + new_count <= min_hedged_count
+                && self.attempts.len() + new_count <= max_droplet_count
+            {
+                unstarted.extend(second);
+            }
+        } else if !unstarted.is_empty() {
             let get_fallback_cost = |id| {
                 Some(select_source(id, true)?.0)
                     .filter(|_| unstarted.iter().all(|(droplet, _)| droplet.id != id))
@@ -286,9 +313,18 @@ impl SymbolFetch {
                 return Some(1);
             };
             let remaining_s = pending.estimate_remaining_s(node.get_time());
-            let factor = if pending.lateness == Lateness::Lagging { LAGGING_TIME_FACTOR } else { 1.0 };
+            let delay_s = if holders.is_congested {
+                // The estimates stem from other tiers of the holder's queue, so only the response itself tells.
+                let age_s = pending.estimate_duration_s() - remaining_s;
+                let wait_s = if pending.has_started() { remaining_s } else { age_s };
+                LAGGING_TIME_FACTOR * wait_s * (holders.typical_latency_s / MAX_CONGESTED_LATENCY_S).max(1.0)
+            } else if pending.lateness == Lateness::Lagging {
+                LAGGING_TIME_FACTOR * remaining_s
+            } else {
+                remaining_s
+            };
             (pending.lateness != Lateness::Overdue)
-                .then(|| (1.0 + holders.compute_delay_cost(factor * remaining_s)) as u32)
+                .then(|| (1.0 + holders.compute_delay_cost(delay_s)).min(MAX_ATTEMPT_COST) as u32)
         });
         attempt_costs.map(|cost| (cost, None)).chain(holder.map(|holder| (holder.cost, Some(holder)))).min()
     }

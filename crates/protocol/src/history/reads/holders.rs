@@ -16,7 +16,7 @@ const DROPLET_COST: f64 = 10.0;
 const DELAY_COST: f64 = 4.0;
 /// The expected requests for a droplet whose holder has sent nothing verified yet. Each failure adds one.
 const UNPROVEN_ATTEMPT_COUNT: f64 = 1.2;
-/// The same for a read that has taken `URGENT_AGE_LATENCIES` typical latencies, and must not fail again.
+/// The same for a read that has taken `URGENT_AGE_LATENCIES` typical latencies or whose holders are congested.
 const URGENT_ATTEMPT_COUNT: f64 = 2.2;
 const URGENT_AGE_LATENCIES: f64 = 2.0;
 /// A plan omits a holder whose dial has taken both this long and this many typical latencies.
@@ -35,6 +35,7 @@ pub(super) struct HolderTable {
     pub(super) slices: FxHashMap<SliceId, Holder>,
     pub(super) repair_droplets: FxHashMap<DropletId, Holder>,
     pub(super) typical_latency_s: f64,
+    pub(super) is_congested: bool,
     unproven_attempt_count: f64,
 }
 
@@ -50,11 +51,13 @@ impl HolderTable {
     ) -> Self {
         let now = node.get_time();
         let typical_latency_s = fetcher.peers.typical.get_latency_s(symbol_bytes) + LAG_MARGIN_S;
+        let is_congested = are_holders_congested(fetcher);
         let mut table = Self {
             slices: FxHashMap::default(),
             repair_droplets: FxHashMap::default(),
             typical_latency_s,
-            unproven_attempt_count: if age_s > URGENT_AGE_LATENCIES * typical_latency_s {
+            is_congested,
+            unproven_attempt_count: if age_s > URGENT_AGE_LATENCIES * typical_latency_s || is_congested {
                 URGENT_ATTEMPT_COUNT
             } else {
                 UNPROVEN_ATTEMPT_COUNT
@@ -122,4 +125,9 @@ impl HolderTable {
     fn add_holder(&mut self, slice: SliceId, holder: Holder) {
         self.slices.entry(slice).and_modify(|best| *best = holder.min(*best)).or_insert(holder);
     }
+}
+
+/// Whether joiners fill the holders' uplinks, while this node's link has room.
+pub(super) fn are_holders_congested(fetcher: &Fetcher) -> bool {
+    fetcher.peers.are_loaded() && !fetcher.requests.is_link_limited()
 }
