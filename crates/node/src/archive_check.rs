@@ -150,7 +150,7 @@ impl<'a> Challenger<'a> {
         layout: &Arc<EpochLayout>,
         stall_timeout: Duration,
     ) -> Result<Option<ChallengeProgress>, ImportError> {
-        self.protocol.challenge_archived_epoch(epoch);
+        self.protocol.challenge_archived_epochs(epoch..epoch + 1);
         let (mut best, mut progress_at) = (ChallengeProgress::default(), read_clocks(0).monotonic);
         loop {
             while let Some(action) = self.protocol.poll_action(read_clocks(0)) {

@@ -68,10 +68,16 @@ pub fn find_missing_progress(
         node.count_claimed_slices() >= world.chain.blocks.get_genesis().coding.min_saved_slices;
     let must_prune =
         supply == SliceSupply::Sufficient || supply == SliceSupply::Duplicated && !has_found_slices;
+    let sealed_block_count = world.chain.blocks.get_sealed_block_count();
+    let is_in_window = |epoch: u64| {
+        let heights = world.chain.summaries[epoch as usize].first_height..sealed_block_count;
+        inventory.window_bytes > 0 && world.chain.blocks.get_body_bytes(heights) <= inventory.window_bytes
+    };
     let is_unpruned = |&epoch: &u64| {
         (inventory.saved_epochs.contains(&epoch) || must_prune)
             && !inventory.archived_epochs.contains(&epoch)
             && inventory.raw_heights.overlaps(&world.chain.summaries[epoch as usize].get_heights())
+            && !is_in_window(epoch)
     };
     // A fast clock rightly keeps a node from being ready.
     if !status.ready && plan.profile.clock_offset_s <= 0.0 {

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use cistern_code::{DropletId, SLICE_DROPLET_COUNT, SliceId};
-use cistern_ledger::CHECKPOINT_INTERVAL;
+use cistern_code::{DropletId, SLICE_DROPLET_COUNT, SliceId, check_manifest_size};
+use cistern_ledger::{CHECKPOINT_INTERVAL, CodingParameters};
 use cistern_protocol::{
     CopyId, Inventory, MAX_BODIES_PER_REQUEST, MAX_BODY_BATCH_BYTES, MAX_HEADERS_PER_REQUEST, Request,
     StoredState, encode_repair_list,
@@ -24,6 +24,8 @@ use crate::raw_certificates::RawCertificates;
 const MAX_DAMAGED_COUNT: usize = 4;
 /// The droplets without proofs that fit under the cap at the default sizes, beside headers and file overhead.
 const DROPLET_CAPACITY: f64 = 15.3;
+/// The documented limit of the raw window.
+const WINDOW_DURATION_MS: u64 = 6 * 3_600_000;
 
 pub struct Store {
     pub secret_key: [u8; 32],
@@ -83,6 +85,38 @@ impl Store {
             verified_epochs: epochs,
             ..Inventory::default()
         };
+        self.update_window_bytes(chain);
+        // The node has just pruned, so its window is as short as it gets.
+        let epochs = &chain.summaries[..chain.count_epochs(history_block_count) as usize];
+        let block_count = WINDOW_DURATION_MS / chain.blocks.get_genesis().ledger.get_block_interval_ms();
+        let mut byte_count = 0;
+        let window = epochs.iter().rev().take_while(|epoch| {
+            byte_count += epoch.body_bytes;
+            byte_count <= self.inventory.window_bytes
+                && epoch.first_height + block_count >= history_block_count
+        });
+        if let Some(first) = epochs.get(epochs.len() - window.count() * 2 / 3).filter(|_| is_saved) {
+            self.inventory.raw_heights.insert(first.first_height..history_block_count);
+            self.inventory.saved_epochs.remove(first.index..u64::MAX);
+        }
+    }
+
+    /// Sets what the storage cap leaves beside the slices. Repair droplets take all that their epoch leaves.
+    pub fn update_window_bytes(&mut self, chain: &Chain) {
+        let count_epochs =
+            |set: &RangeSet<u64>| set.iter().map(|epochs| epochs.end - epochs.start).sum::<u64>();
+        let Inventory { slice_epochs, repair_epochs, manifest_epochs, .. } = &self.inventory;
+        let Some(epochs) = slice_epochs.last() else { return self.inventory.window_bytes = 0 };
+        let (genesis, symbols) = (chain.blocks.get_genesis(), chain.get_epoch(epochs.end - 1));
+        // As for repair droplets, the cap is scaled with the slices of a scenario that has fewer symbols.
+        let slice_fraction = f64::from(SLICE_DROPLET_COUNT) * symbols.get_real_symbol_bytes() as f64
+            / symbols.summary.body_bytes as f64;
+        let spare_fraction = (DROPLET_CAPACITY - slice_fraction * f64::from(genesis.coding.symbol_count))
+            / f64::from(CodingParameters::default().symbol_count);
+        let epoch_count = count_epochs(slice_epochs).saturating_sub(count_epochs(repair_epochs));
+        let spare_bytes = (spare_fraction * (epoch_count * genesis.coding.epoch_bytes) as f64) as u64;
+        self.inventory.window_bytes = spare_bytes
+            .saturating_sub(count_epochs(manifest_epochs) * check_manifest_size(genesis).unwrap_or(0));
     }
 
     pub fn load_state(&self, chain: &Chain) -> StoredState {

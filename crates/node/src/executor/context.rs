@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use cistern_code::{Buffer, BufferPool, DropletId, EpochLayout, LayoutError, MissingSymbolsError};
 use cistern_ledger::{Certificate, ChainCursor, Genesis};
@@ -212,6 +212,10 @@ impl Context {
         }
         let mut inventory = get_inventory(&self.store);
         self.options.archive.iter().for_each(|archive| archive.extend_inventory(&mut inventory));
+        // A ledger waits for `saved_height`, which a window would delay.
+        if self.has_submissions.load(Ordering::Relaxed) {
+            inventory.window_bytes = 0;
+        }
         if inventory != published.inventory {
             published.inventory = inventory.clone();
             self.report_outcome(Outcome::InventoryChanged(inventory));
@@ -313,7 +317,20 @@ fn get_inventory(store: &Store) -> Inventory {
         repair_epochs: store.get_repair_epochs(),
         spare_epoch_count,
         reserve_deficit_epoch_count: reserve_deficit_epoch_count.unwrap_or(0),
+        window_bytes: compute_window_bytes(store, spare_epoch_count),
     }
+}
+
+/// Returns what the storage cap and the disk leave for the raw window. A leaving node keeps none.
+fn compute_window_bytes(store: &Store, spare_epoch_count: Option<u64>) -> u64 {
+    if store.inspect_superblock(|superblock| superblock.is_leaving) {
+        return 0;
+    }
+    let epoch_bytes = store.get_epoch(0).map_or(0, |epoch| epoch.body_bytes);
+    let disk_bytes = spare_epoch_count.map_or(u64::MAX, |spare_count| {
+        (store.get_usage().raw_bytes + spare_count * epoch_bytes).saturating_sub(2 * epoch_bytes)
+    });
+    store.count_spare_bytes().min(disk_bytes)
 }
 
 /// Returns the free space of the store's volume, or `None` if its file system reports no size.

@@ -9,11 +9,13 @@ mod overlaps;
 mod postponement;
 mod pruning;
 mod retention;
+mod saver;
+mod tour;
 
-pub(crate) use challenge::Saver;
-pub use challenge::{ChallengeProgress, SUBNET_CAP_CAUSE};
 pub(crate) use drain::Drain;
 pub use drain::DrainStatus;
 pub(crate) use postponement::Postponement;
 pub(crate) use pruning::Pruner;
 pub(crate) use retention::Retention;
+pub(crate) use saver::Saver;
+pub use saver::{ChallengeProgress, SUBNET_CAP_CAUSE};

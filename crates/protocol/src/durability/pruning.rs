@@ -72,6 +72,7 @@ impl Pruner {
         let is_prunable = |&epoch: &u64| {
             local.get_raw_epochs().contains(&epoch)
                 && local.has_slice(epoch)
+                && !node.is_kept_in_window(epoch)
                 && (rebuild.is_complete(epoch) || !streams.is_epoch_awaited(local, epoch))
         };
         let mut prunable_epochs = node.proofs.iter_epochs().filter(is_prunable);

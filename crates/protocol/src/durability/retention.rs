@@ -76,7 +76,7 @@ impl Retention {
         !self.is_sequential && (self.epochs.contains(&epoch) || self.unsaved_epochs.contains(&epoch))
     }
 
-    /// The wholly raw epochs that are not marked saved, or have lost their holders since.
+    /// The wholly raw epochs that are neither marked nor presumed saved, or have lost their holders since.
     pub(crate) fn count_unsaved_epochs(&self, node: &NodeState) -> u64 {
         let mut epochs = node.local.get_complete_raw_epochs().clone();
         // They take no space in the data directory.
@@ -85,6 +85,10 @@ impl Retention {
             .archived_epochs
             .iter()
             .for_each(|archived| epochs.remove(archived.clone()));
+        let presumed_epochs = node.get_presumed_saved_epochs();
+        if !presumed_epochs.is_empty() {
+            epochs.remove(presumed_epochs);
+        }
         let saved_epochs = node.local.get_inventory().saved_epochs.iter();
         saved_epochs
             .flat_map(|saved| self.lost_raw_epochs.gaps(saved))
@@ -193,7 +197,7 @@ impl Retention {
                     && peering.has_capability(connection, DRAIN_CAPABILITY) == is_leaving
             });
             let offered_epochs =
-                peers.flat_map(|(_, peer)| local.iter_contained_epochs(&peer.announcement.raw_heights));
+                peers.flat_map(|(_, peer)| local.iter_contained_epochs(&peer.unsaved_heights));
             let mut epochs = &RangeSet::from_iter(offered_epochs) & candidates;
             unproven_epochs
                 .union(local.get_complete_raw_epochs())
@@ -255,10 +259,8 @@ impl Retention {
         unproven_epochs: &RangeSet<u64>,
     ) {
         let local = &node.local;
-        let offered_epochs = fetcher
-            .peers
-            .iter()
-            .flat_map(|(_, peer)| local.iter_contained_epochs(&peer.announcement.raw_heights));
+        let offered_epochs =
+            fetcher.peers.iter().flat_map(|(_, peer)| local.iter_contained_epochs(&peer.unsaved_heights));
         let offered_epochs = &RangeSet::from_iter(offered_epochs) & unproven_epochs;
         if offered_epochs.is_empty() {
             return self.clear_selection();
@@ -343,7 +345,7 @@ impl Retention {
             (self.unsaved_epochs, self.majority_epochs) = Default::default();
             return;
         }
-        let raw_count = local.get_complete_raw_epochs().iter().cloned().flatten().count();
+        let raw_count = node.exclude_window(local.get_complete_raw_epochs()).into_iter().flatten().count();
         let held_count = raw_count + self.epochs.len();
         if held_count >= MAX_RETAINED_EPOCH_COUNT {
             return;
@@ -426,7 +428,7 @@ fn collect_offers(
 ) -> Offers {
     let mut offers = Offers::new();
     for (_, peer) in fetcher.peers.iter().filter(|(_, peer)| is_witness(peer)) {
-        let heights = peer.announcement.raw_heights.iter().filter(|_| is_trusted(peer));
+        let heights = peer.unsaved_heights.iter().filter(|_| is_trusted(peer));
         offers.entry(peer.info.subnet).or_default().extend(heights.cloned());
     }
     offers

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use rangemap::RangeSet;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -77,6 +78,10 @@ pub(crate) struct Peer {
     /// Its share of [`GROUP_WEIGHT`].
     weight: u64,
     pub(crate) announcement: Announcement,
+    /// The heights of its last [`RawWindow`](crate::Control::RawWindow).
+    pub(crate) window_heights: RangeSet<u64>,
+    /// The `raw_heights` of its announcement outside its window.
+    pub(crate) unsaved_heights: RangeSet<u64>,
     pub(crate) piece_offers: PieceOffers,
     pub(crate) key_claims: KeyClaims,
     pub(crate) fork_check: ForkCheck,
@@ -321,6 +326,8 @@ impl Peers {
             supplied_bytes: 0,
             weight: 0,
             announcement: Announcement::default(),
+            window_heights: RangeSet::new(),
+            unsaved_heights: RangeSet::new(),
             piece_offers: PieceOffers::default(),
             key_claims: KeyClaims::default(),
             fork_check: ForkCheck::Idle { matched_tip: None, retry_at: now },

@@ -53,6 +53,8 @@ pub(super) struct Connection {
     pub has_sent_fork_evidence: bool,
     /// Whether the peer announces this node's slice id, and one of the two lacks slices.
     pub is_copy_peer: bool,
+    /// Whether a tour has opened it, and will close it.
+    pub is_visit: bool,
     pub queries: QueryState,
     pub introductions: IntroductionState,
     pub standing: StandingState,
@@ -98,6 +100,7 @@ impl Connection {
             accepts_fork_evidence: false,
             has_sent_fork_evidence: false,
             is_copy_peer: false,
+            is_visit: false,
             queries: QueryState::new(now),
             introductions: IntroductionState::new(now),
             standing: StandingState::default(),
@@ -185,7 +188,9 @@ impl ConnectionTable {
         let protected_ids = self.list_copy_peers();
         let mut ranked: Vec<_> = self
             .iter_joined()
-            .filter(|(id, connection)| connection.info.is_outbound && !protected_ids.contains(id))
+            .filter(|(id, connection)| {
+                connection.info.is_outbound && !connection.is_visit && !protected_ids.contains(id)
+            })
             .map(|(id, connection)| {
                 let is_recent = now < connection.opened_at + TRIM_GRACE_PERIOD;
                 (is_recent, connection.useful_sequence, connection.opened_at, id)

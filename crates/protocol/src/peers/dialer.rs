@@ -363,7 +363,7 @@ impl Peering {
         self.iter_attempt_times().count()
     }
 
-    fn get_usage(&self) -> Usage {
+    pub(super) fn get_usage(&self) -> Usage {
         let mut usage = Usage::default();
         for (&address, &(_, source)) in &self.dialer.pending {
             usage.add_outbound(address, source, false);

@@ -117,7 +117,7 @@ impl Peering {
         if let Some((id, _)) = chosen {
             send_message(actions, id, PeeringMessage::Query(self.start_query(now, id)));
         }
-        let max_interval = if self.demand.is_short {
+        let max_interval = if self.demand.is_short || self.tour.is_active {
             MAX_SHORT_INTERVAL
         } else if self.get_outbound_count() < self.get_target_count() {
             MAX_UNSATISFIED_INTERVAL

@@ -13,8 +13,9 @@ use crate::wire::event::{Action, Actions, DialFailure};
 use crate::wire::ids::{ConnectionId, Now, PeerKey};
 use crate::wire::peering_message::{
     DRAIN_CAPABILITY, FORK_EVIDENCE_CAPABILITY, Hello, INBOUND_LEASES_CAPABILITY, INTRODUCTIONS_CAPABILITY,
-    MANIFEST_KEYS_CAPABILITY, PROTOCOL_VERSIONS, PeeringMessage, SLICE_INTRODUCTIONS_CAPABILITY,
-    STANDING_REQUESTS_CAPABILITY, TEMPORARY_PEER_FLAG, TEMPORARY_PEERS_CAPABILITY,
+    MANIFEST_KEYS_CAPABILITY, PROTOCOL_VERSIONS, PeeringMessage, RAW_WINDOW_CAPABILITY,
+    SLICE_INTRODUCTIONS_CAPABILITY, STANDING_REQUESTS_CAPABILITY, TEMPORARY_PEER_FLAG,
+    TEMPORARY_PEERS_CAPABILITY,
 };
 use crate::wire::record::PeerRecord;
 
@@ -60,7 +61,9 @@ impl Peering {
         {
             self.reachability.note_second_connection(now, existing_id, existing);
         }
-        let connection = Connection { source, ..Connection::new(now, key, address, is_outbound, introducer) };
+        let is_visit = is_outbound && self.tour.visits.contains_key(&address);
+        let connection =
+            Connection { source, is_visit, ..Connection::new(now, key, address, is_outbound, introducer) };
         self.start_handshake(id, connection, actions);
     }
 
@@ -83,7 +86,8 @@ impl Peering {
     }
 
     fn start_handshake(&mut self, id: ConnectionId, connection: Connection, actions: &mut Actions) {
-        let Connection { info: PeerInfo { key, address, is_outbound, .. }, opened_at: now, .. } = connection;
+        let Connection { info: PeerInfo { key, address, is_outbound, .. }, opened_at: now, is_visit, .. } =
+            connection;
         if !self.admit_key(now, key, address, is_outbound) {
             return actions.push(Action::Disconnect(id));
         }
@@ -93,7 +97,8 @@ impl Peering {
             versions: PROTOCOL_VERSIONS,
             genesis_values: self.config.genesis_values.clone(),
             slice: self.slice,
-            record: self.reachability.get_record_for(address.ip()).cloned(),
+            // The peer would confirm a record by a dial.
+            record: self.reachability.get_record_for(address.ip()).filter(|_| !is_visit).cloned(),
             observed_ip: address.ip(),
             query: is_seed.then(|| self.start_query(now, id)),
             capabilities: INTRODUCTIONS_CAPABILITY
@@ -102,6 +107,7 @@ impl Peering {
                 | INBOUND_LEASES_CAPABILITY
                 | STANDING_REQUESTS_CAPABILITY
                 | MANIFEST_KEYS_CAPABILITY
+                | RAW_WINDOW_CAPABILITY
                 | TEMPORARY_PEERS_CAPABILITY
                 | if self.is_leaving { DRAIN_CAPABILITY | TEMPORARY_PEER_FLAG } else { 0 }
                 | if self.config.has_storage_role { super::STORAGE_ROLE_FLAG } else { 0 }

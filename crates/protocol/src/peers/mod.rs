@@ -30,6 +30,7 @@ mod status;
 mod tally;
 #[cfg(test)]
 mod tests;
+mod visits;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::{IpAddr, SocketAddr};
@@ -131,6 +132,7 @@ pub(crate) struct Peering {
     introductions: Introductions,
     reachability: Reachability,
     maintenance: Maintenance,
+    tour: visits::Tour,
     /// A moving average over outbound handshakes.
     typical_rtt: Option<Duration>,
     useful_sequence: u64,
@@ -178,6 +180,7 @@ impl Peering {
             introductions: Introductions::new(now.monotonic),
             reachability: Reachability::new(&config),
             maintenance: Maintenance::new(now.monotonic),
+            tour: visits::Tour::default(),
             typical_rtt: None,
             useful_sequence: 0,
             last_eviction_at: now.monotonic,

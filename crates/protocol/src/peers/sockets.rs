@@ -23,7 +23,9 @@ impl Peering {
             return self.count_free_descriptors();
         }
         // Further outbound connections are those of reads.
-        let outbound_count = self.get_outbound_count().min(MAX_FOLLOWER_TARGET_COUNT);
+        let visit_count = self.iter_visits().filter(|(_, visit)| visit.is_joined).count();
+        let outbound_count =
+            visit_count + (self.get_outbound_count() - visit_count).min(MAX_FOLLOWER_TARGET_COUNT);
         let used_count = outbound_count + self.count_attempts() + self.count_introduced_sockets(now);
         FOLLOWER_SOCKET_COUNT.saturating_sub(used_count).min(self.count_free_descriptors())
     }
@@ -45,7 +47,7 @@ impl Peering {
         self.get_introduced_limit().saturating_sub(self.count_introduced_sockets(now))
     }
 
-    fn count_introduced_sockets(&self, now: Duration) -> usize {
+    pub(super) fn count_introduced_sockets(&self, now: Duration) -> usize {
         self.connections.iter().filter(|(_, connection)| connection.info.is_introduced).count()
             + self.introductions.count_pending_attempts(now)
     }

@@ -24,6 +24,8 @@ impl Protocol {
         if !peer.info.is_introduced {
             self.readiness.handle_announcement(node.now, peering, &peer.info, announcement.clock_unix_ms);
         }
+        peer.unsaved_heights.clone_from(&announcement.raw_heights);
+        announcement.raw_heights.extend(peer.window_heights.iter().cloned());
         peer.piece_offers.remove_complete(&announcement.raw_heights);
         let has_other_holdings = has_other_holdings(&peer.announcement, &announcement);
         for requester in iter_supplied_requesters(&node.local, &peer.announcement, &announcement) {

@@ -22,16 +22,16 @@ impl Protocol {
         self.coverage.take_snapshot(&self.node, epochs)
     }
 
-    /// Challenges the holders of `epoch`, whose raw bodies the driver has outside any store.
+    /// Challenges the holders of `epochs`, whose raw bodies the driver has outside any store. Up to 32 share a visit.
     ///
-    /// From then on the state machine fetches no headers or blocks. Success gives a
-    /// [`Job::MarkSaved`](crate::Job::MarkSaved). The challenge repeats until the next call.
-    pub fn challenge_archived_epoch(&mut self, epoch: u64) {
-        self.saver.set_archived_epoch(epoch);
+    /// From then on the state machine fetches no headers or blocks. Each success gives a
+    /// [`Job::MarkSaved`](crate::Job::MarkSaved). The other challenges repeat until the next call.
+    pub fn challenge_archived_epochs(&mut self, epochs: Range<u64>) {
+        self.saver.set_archived_epochs(epochs);
         self.schedule.invalidate_needs();
     }
 
-    /// How far the challenge of an archived epoch has come.
+    /// How far the challenge of the first archived epoch without a proof has come.
     pub fn get_challenge_progress(&self) -> ChallengeProgress {
         self.saver.get_progress(&self.node, &self.peering, &self.fetcher)
     }
@@ -49,7 +49,7 @@ impl Protocol {
 
     pub(super) fn run_challenge_pass(&mut self, epoch: u64) {
         self.schedule.request_review();
-        self.saver.poll(&self.node, &mut self.peering, &mut self.fetcher, &mut self.actions);
+        self.saver.poll(&mut self.node, &mut self.peering, &mut self.fetcher, &mut self.actions);
         self.certificates.poll(
             &self.node,
             &mut self.peering,

@@ -198,7 +198,7 @@ fn are_drawn_peers_loaded(fetcher: &Fetcher) -> bool {
 
 fn find_replacement_reason(peer: &Peer, need: PeerNeed) -> Option<&'static str> {
     match need {
-        PeerNeed::Searching => Some("has no block that this node lacks"),
+        PeerNeed::Searching if peer.is_idle() => Some("has no block that this node lacks"),
         _ if peer.is_suspect() => Some("failed to send data that it announced"),
         PeerNeed::Rebuilding { is_stalled: true, .. } => Some("has no droplet that continues the rebuild"),
         // Another joiner supplies symbols.

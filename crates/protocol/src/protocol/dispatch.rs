@@ -192,6 +192,11 @@ impl Protocol {
                 self.serving.handle_echo_reply(now.monotonic, (connection, id), received_at_ms, actions)
             }
             Control::Symbols(offer) => self.rebuild.handle_offer(fetcher, connection, &offer),
+            Control::RawWindow(heights) => {
+                if let Some(peer) = fetcher.peers.get_mut(connection) {
+                    peer.window_heights = heights;
+                }
+            }
             Control::Pieces { height, pieces } => {
                 if let Some(peer) = fetcher.peers.get_mut(connection) {
                     peer.piece_offers.insert(height, pieces);
@@ -396,9 +401,11 @@ impl Protocol {
             Outcome::SliceStored { epoch, result } => self.slices.handle_stored(node, fetcher, epoch, result),
             Outcome::Pruned { epoch, result } => self.pruner.handle_pruned(node, fetcher, epoch, result),
             Outcome::DecodedBodiesStored { result, .. } => self.pruner.handle_result(node, fetcher, result),
-            Outcome::SymbolSizeLoaded { result, .. } => self.saver.handle_symbol_size(node, fetcher, result),
-            Outcome::SamplesChecked { result, .. } => {
-                self.saver.handle_checked(node, peering, fetcher, actions, result)
+            Outcome::SymbolSizeLoaded { epoch, result } => {
+                self.saver.handle_symbol_size(node, fetcher, epoch, result)
+            }
+            Outcome::SamplesChecked { epoch, result } => {
+                self.saver.handle_checked(node, peering, fetcher, actions, epoch, result)
             }
             Outcome::Key(outcome) => {
                 self.manifests.handle_key_outcome(node, peering, fetcher, actions, outcome)

@@ -135,19 +135,28 @@ pub(crate) fn list_holders(
     epoch: u64,
     verified: &VerifiedHolders,
 ) -> Vec<Holder> {
-    let claims = (fetcher.peers.iter())
-        .filter(|(_, peer)| {
-            peer.has_durable_slice(epoch)
-                && !peer.info.is_introduced
-                && !verified.contains_key(&peer.info.key)
-        })
-        .map(|(_, peer)| describe_claim(peering, peer));
-    let unbanned = verified.iter().filter(|(key, _)| !peering.is_banned(**key));
-    let mut holders = Vec::from_iter(
-        unbanned.map(|(_, holder)| Holder { response: Response::Verified, ..*holder }).chain(claims),
+    list_holders_with(node, peering, fetcher, epoch, verified, BTreeMap::new())
+}
+
+/// Like [`list_holders`], with the `claims` of peers that were visited.
+pub(crate) fn list_holders_with(
+    node: &NodeState,
+    peering: &Peering,
+    fetcher: &Fetcher,
+    epoch: u64,
+    verified: &VerifiedHolders,
+    mut claims: BTreeMap<PeerKey, Holder>,
+) -> Vec<Holder> {
+    let claimants =
+        fetcher.peers.iter().filter(|(_, peer)| peer.has_durable_slice(epoch) && !peer.info.is_introduced);
+    claims.extend(claimants.map(|(_, peer)| (peer.info.key, describe_claim(peering, peer))));
+    claims.extend(
+        verified.iter().map(|(&key, &holder)| (key, Holder { response: Response::Verified, ..holder })),
     );
+    let unbanned = claims.iter().filter(|(key, _)| !peering.is_banned(**key));
+    let mut holders = Vec::from_iter(unbanned.map(|(_, &holder)| holder));
     if holders.len() >= node.config.coding.min_saved_slices as usize {
-        holders.extend(iter_reached_holders(node, peering, epoch, |key| verified.contains_key(key)));
+        holders.extend(iter_reached_holders(node, peering, epoch, |key| claims.contains_key(key)));
     }
     holders
 }
@@ -176,17 +185,14 @@ pub(crate) fn is_limited_by_subnet_cap(
         && has_too_few_claims(node, peering, fetcher, epoch, node.config.max_holders_per_subnet)
 }
 
-/// Returns whether `verified` prove that `epoch` is saved, and if so records the proof.
+/// Returns whether `holders` prove that `epoch` is saved, and if so records the proof.
 pub(crate) fn record_holders(
     node: &mut NodeState,
-    peering: &Peering,
-    fetcher: &Fetcher,
     actions: &mut Actions,
     epoch: u64,
-    verified: &VerifiedHolders,
+    holders: &[Holder],
 ) -> bool {
-    let holders = list_holders(node, peering, fetcher, epoch, verified);
-    let Some(proof) = node.config.get_saved_rule().prove_saved(epoch, &holders) else { return false };
+    let Some(proof) = node.config.get_saved_rule().prove_saved(epoch, holders) else { return false };
     // Bodies that arrive later may restore an epoch that was lost meanwhile, and need a new proof.
     if node.local.get_raw_epochs().contains(&epoch) {
         node.proofs.insert(node.now.monotonic, proof);
@@ -216,5 +222,6 @@ pub(crate) fn record_rebuild(
             .filter(|peer| is_dialable(peering, peer) && is_permanent(peering, peer))?;
         (peer.announcement.slice == droplet.slice).then(|| (peer.info.key, describe_claim(peering, peer)))
     });
-    record_holders(node, peering, fetcher, actions, epoch, &verified.collect());
+    let holders = list_holders(node, peering, fetcher, epoch, &verified.collect());
+    record_holders(node, actions, epoch, &holders);
 }

@@ -154,6 +154,14 @@ impl LocalChain {
         self.cumulative_bytes[..epoch.min(self.get_epoch_count()) as usize].last().copied().unwrap_or(0)
     }
 
+    /// The first epoch from which on the sealed ones have at most `byte_count` body bytes.
+    pub(crate) fn find_suffix_start(&self, byte_count: u64) -> u64 {
+        match self.get_bytes_before(u64::MAX).saturating_sub(byte_count) {
+            0 => 0,
+            prefix_bytes => self.cumulative_bytes.partition_point(|&bytes| bytes < prefix_bytes) as u64 + 1,
+        }
+    }
+
     /// The body bytes of the sealed ones among `epochs`.
     pub(crate) fn count_body_bytes(&self, epochs: &RangeSet<u64>) -> u64 {
         epochs

@@ -12,3 +12,4 @@ pub(crate) mod proofs;
 pub(crate) mod repair_lists;
 pub(crate) mod slice_backlog;
 pub(crate) mod timing;
+mod window;

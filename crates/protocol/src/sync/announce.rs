@@ -19,7 +19,9 @@ use crate::wire::event::Actions;
 use crate::wire::ids::ConnectionId;
 use crate::wire::manifest_keys::KeyClaims;
 use crate::wire::message::{ARCHIVE_SLICE, Announcement, Control, JoinState, Load, MAX_ANNOUNCED_RANGES};
-use crate::wire::peering_message::{MANIFEST_KEYS_CAPABILITY, SLICE_INTRODUCTIONS_CAPABILITY};
+use crate::wire::peering_message::{
+    MANIFEST_KEYS_CAPABILITY, RAW_WINDOW_CAPABILITY, SLICE_INTRODUCTIONS_CAPABILITY,
+};
 
 /// With a third of peers lying, all of this many are liars for one node in 500,000.
 const SUBSCRIPTION_COUNT: usize = 12;
@@ -63,6 +65,11 @@ pub(crate) struct Announcer {
     key_version: u64,
     /// The last version that reported a false manifest. Every peer is told at once, since a node may have no subscriber.
     alarm_version: u64,
+    window_heights: RangeSet<u64>,
+    /// The last version that changed `window_heights`.
+    window_version: u64,
+    has_window: bool,
+    first_raw_height: Option<u64>,
     /// The epochs whose slice is being tested, and is not announced yet.
     tested_epochs: Vec<u64>,
     sent: BTreeMap<ConnectionId, SentAnnouncement>,
@@ -96,11 +103,13 @@ impl Announcer {
         } else {
             JoinState::Joining
         };
+        let window_heights = node.list_window_heights();
+        let unsaved_heights = inventory.raw_heights.iter().flat_map(|heights| window_heights.gaps(heights));
         let mut next = Announcement {
             tip: node.local.get_tip(),
             slice: node.slice,
             slice_epochs: limit_ranges(&inventory.slice_epochs),
-            raw_heights: limit_ranges(&inventory.raw_heights),
+            raw_heights: limit_ranges(&unsaved_heights.collect()),
             manifest_epochs: limit_ranges(&inventory.get_validator_manifest_epochs()),
             repair_epochs: merge_excess_ranges(&inventory.repair_epochs),
             certificate_weight: node.local.certificates.get_announced_weight(),
@@ -118,19 +127,24 @@ impl Announcer {
             (next.slice, next.slice_epochs) = (ARCHIVE_SLICE, limit_ranges(&inventory.archived_epochs));
         }
         let key_claims = KeyClaims::new(inventory);
-        if next == self.current && key_claims == self.key_claims {
+        let window_heights = limit_ranges(&window_heights);
+        if next == self.current && key_claims == self.key_claims && window_heights == self.window_heights {
             return;
         }
         self.version += 1;
         if key_claims.reports != self.key_claims.reports {
             self.alarm_version = self.version;
         }
+        if window_heights != self.window_heights {
+            (self.window_heights, self.window_version) = (window_heights, self.version);
+        }
         if key_claims != self.key_claims {
             (self.key_claims, self.key_version, self.slice_version) =
                 (key_claims, self.version, self.version);
         }
-        let has_pruned = next.raw_heights.first().map(|heights| heights.start)
-            != self.current.raw_heights.first().map(|heights| heights.start);
+        let first_raw_height = inventory.raw_heights.first().map(|heights| heights.start);
+        let has_pruned = std::mem::replace(&mut self.first_raw_height, first_raw_height) != first_raw_height
+            || std::mem::replace(&mut self.has_window, !self.window_heights.is_empty()) != self.has_window;
         if has_pruned
             || next.manifest_epochs != self.current.manifest_epochs
             || next.repair_epochs != self.current.repair_epochs
@@ -329,6 +343,11 @@ impl Announcer {
         {
             actions.send_control(connection, Control::KeyClaims(Box::new(self.key_claims.clone())));
         }
+        if self.sent.get(&connection).map_or(0, |sent| sent.version) < self.window_version
+            && peering.has_capability(connection, RAW_WINDOW_CAPABILITY)
+        {
+            actions.send_control(connection, Control::RawWindow(self.window_heights.clone()));
+        }
         let (sent_at, certificate_weight) = (node.get_time(), self.current.certificate_weight);
         self.unqueue_peer(connection);
         self.sent.insert(
@@ -373,6 +392,7 @@ impl Announcer {
         let (peer, timing) = (fetcher.peers.get(connection)?, node.config.get_timing());
         let delay = if sent.version < self.slice_version
             || peering.has_capability(connection, DRAIN_CAPABILITY)
+            || sent.version < self.window_version && peer.is_syncing()
             || self.has_other_certificates_for(peer, sent)
         {
             timing.get_holdings_report_interval()

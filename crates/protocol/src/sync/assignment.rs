@@ -87,6 +87,10 @@ impl BodyFetcher {
             holders,
             partial_bodies: &self.partial_bodies,
             probe_height: self.probe.get_active_height(),
+            max_bytes: match priority {
+                Priority::Urgent => self.window_body_bytes + node.config.payload_limits.body_bytes,
+                _ => self.window_body_bytes.max(node.config.payload_limits.body_bytes),
+            },
             load,
             priority,
         };
@@ -105,6 +109,8 @@ struct Assignment<'a> {
     partial_bodies: &'a PartialBodies,
     /// The body of which only the first piece is needed.
     probe_height: Option<u64>,
+    /// The limit on requested and incomplete bodies.
+    max_bytes: u64,
     /// This node's load.
     load: Load,
     priority: Priority,
@@ -121,8 +127,7 @@ impl Assignment<'_> {
             let lengths = &lengths[..lengths.len().min((gap.end - height) as usize)];
             // A new block is due at once, and an older one when the bodies after it could have arrived.
             let is_new = height + MAX_NEW_BLOCK_COUNT >= self.node.local.get_next_height();
-            let max_bytes = self.node.config.payload_limits.body_bytes;
-            let due_bytes = if is_new { 0 } else { max_bytes.min(lengths.iter().sum()) };
+            let due_bytes = if is_new { 0 } else { self.max_bytes.min(lengths.iter().sum()) };
             gap.start = height + 1;
             let is_requested = match PieceLayout::new(lengths[0], self.node.config.split_alignment) {
                 Some(layout) => self.request_pieces(height, layout, due_bytes),
@@ -134,8 +139,7 @@ impl Assignment<'_> {
 
     fn has_capacity(&self, height: u64) -> bool {
         // A partial body frees its memory when it is complete, so one of them always continues.
-        let has_memory = self.partial_bodies.count_bytes() + self.claims.byte_count
-            < self.node.config.payload_limits.body_bytes
+        let has_memory = self.partial_bodies.count_bytes() + self.claims.byte_count < self.max_bytes
             || self.partial_bodies.get_first_height() == Some(height);
         has_memory && self.fetcher.requests.is_admitted(Requester::Bodies, self.priority)
     }

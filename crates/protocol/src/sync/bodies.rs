@@ -32,7 +32,9 @@ pub(crate) struct BodyFetcher {
     /// The blocks that have appeared while the node was following the headers.
     new_heights: Range<u64>,
     /// What the last poll has left to [`Self::poll_deferred`].
-    deferred_heights: Option<Range<u64>>,
+    deferred_heights: Vec<Range<u64>>,
+    /// The memory that the fetch of the raw window has beyond the limit for bodies.
+    pub(super) window_body_bytes: u64,
 }
 
 impl BodyFetcher {
@@ -144,12 +146,14 @@ impl BodyFetcher {
         } else {
             start
         };
-        self.deferred_heights = Some(start..middle);
+        self.deferred_heights = needs.window.list_heights(node, start..middle);
+        self.window_body_bytes = needs.window.get_body_bytes(node, !needs.coded_epochs.is_empty());
         // The last bodies of an epoch that has just been sealed come first.
         let local = &node.local;
         let iter_heights = |are_new: bool| {
-            let epochs =
-                needs.raw_epochs.iter().filter(move |&&epoch| local.lacks_only_new_bodies(epoch) == are_new);
+            let epochs = needs.raw_epochs.iter().filter(move |&&epoch| {
+                local.lacks_only_new_bodies(epoch) == are_new && !needs.window.epochs.contains(&epoch)
+            });
             epochs.map(|&epoch| local.get_heights(epoch))
         };
         let mut ranges =
@@ -177,10 +181,11 @@ impl BodyFetcher {
         self.request_bodies(node, fetcher, actions, &ranges, load, Priority::Urgent);
     }
 
-    /// Requests a joiner's older unsealed bodies, which it needs last, with what the rebuild has left of the window.
+    /// Requests a joiner's raw window and older unsealed bodies, with what the rebuild has left of the link.
     pub(crate) fn poll_deferred(&mut self, node: &NodeState, fetcher: &mut Fetcher, actions: &mut Actions) {
-        if let Some(heights) = self.deferred_heights.take() {
-            self.request_bodies(node, fetcher, actions, &[heights], Load::Syncing, Priority::Bulk);
+        let ranges = std::mem::take(&mut self.deferred_heights);
+        if !ranges.is_empty() {
+            self.request_bodies(node, fetcher, actions, &ranges, Load::Syncing, Priority::Bulk);
         }
     }
 }

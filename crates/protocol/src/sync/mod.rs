@@ -12,6 +12,7 @@ mod offer_probe;
 mod partial_bodies;
 pub(crate) mod raw_budget;
 pub(crate) mod readiness;
+mod window_fetch;
 
 pub(crate) use assignment::{Claims, find_offer};
 pub(crate) use bodies::BodyFetcher;

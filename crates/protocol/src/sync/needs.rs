@@ -8,6 +8,7 @@ use rangemap::RangeSet;
 use rustc_hash::FxHashSet;
 
 use super::raw_budget::{is_reserve_exceeded, may_fetch_raw};
+use super::window_fetch::WindowFetch;
 use super::{BodyFetcher, find_offer};
 use crate::history::admission::{Admission, Preemption, admit_epochs};
 use crate::history::availability::UNAVAILABLE_DELAY;
@@ -41,6 +42,8 @@ const MAX_WAITING_PARTIAL_COUNT: usize = 2;
 pub(crate) struct Needs {
     pub(crate) coded_epochs: Vec<u64>,
     pub(crate) raw_epochs: Vec<u64>,
+    /// Its epochs are among `raw_epochs`. The caller selects them before [`Self::update`].
+    pub(crate) window: WindowFetch,
     /// Those of `coded_epochs` that peers offer only raw, and for which the disk has no room outside its reserve.
     pub(crate) reserve_blocked_epochs: Vec<u64>,
     /// See [`Admission::disk_epoch`].
@@ -93,6 +96,10 @@ impl Needs {
         deferred_epochs: &RangeSet<u64>,
         is_retained: impl Fn(u64) -> bool,
     ) {
+        let is_raw_trusted = node.get_time() >= self.raw_distrusted_until;
+        if !is_raw_trusted {
+            self.window.epochs.clear();
+        }
         // An epoch that the output turns out to need would be fetched twice.
         let store_epochs =
             iter_store_epochs(node, fetcher, rebuild, deferred_epochs, &self.preemption.postponed_epochs)
@@ -105,8 +112,8 @@ impl Needs {
         self.idle_epochs = idle_epochs.into_iter().map(|epoch| epoch..epoch + 1).collect();
         (self.coded_epochs, self.raw_epochs, self.reads.ranges) = (Vec::new(), Vec::new(), read_ranges);
         self.reserve_blocked_epochs.clear();
-        let is_raw_trusted = node.get_time() >= self.raw_distrusted_until;
-        for epoch in whole_epochs {
+        self.raw_epochs.extend(self.window.epochs.iter().cloned().flatten());
+        for epoch in whole_epochs.into_iter().filter(|epoch| !self.window.epochs.contains(epoch)) {
             // Such bodies would be pruned on arrival, and fetched again.
             let local = &node.local;
             let is_prunable =
@@ -183,10 +190,16 @@ impl Needs {
         let Some(&epoch) = self.raw_epochs.iter().find(|epoch| !self.coded_epochs.contains(epoch)) else {
             return self.raw_progress = None;
         };
+        // The epochs of the window are fetched in no order.
+        let epochs = if self.window.epochs.contains(&epoch) {
+            epoch..node.local.get_epoch_count()
+        } else {
+            epoch..epoch + 1
+        };
         let state = (
             epoch,
-            node.local.count_missing_bodies(epoch),
-            bodies.count_pieces(node.local.get_heights(epoch)),
+            epochs.clone().map(|epoch| node.local.count_missing_bodies(epoch)).sum(),
+            epochs.map(|epoch| bodies.count_pieces(node.local.get_heights(epoch))).sum(),
         );
         if self.raw_progress.is_none_or(|((last_epoch, ..), _)| last_epoch != epoch) {
             self.raw_started_at = now;

@@ -40,6 +40,7 @@ pub(super) fn may_fetch_unsealed(
         && !has_spare_room(node, fetcher, local.get_epoch_count(), &needs.raw_epochs);
     let may_prevent_copy = needs.are_headers_pending && local.get_inventory().statements.can_attest();
     let waiting_epochs = (local.iter_partial_raw_epochs())
+        .filter(|epoch| !node.get_window_epochs().contains(epoch))
         .filter(|&epoch| !local.has_slice(epoch) && has_enough_droplets(node, fetcher, epoch))
         .filter(|&epoch| {
             !has_too_few_claims(node, peering, fetcher, epoch, node.config.max_holders_per_subnet)
@@ -62,8 +63,9 @@ fn is_join_budget_spent(node: &NodeState, peering: &Peering, fetcher: &Fetcher, 
     let requested_epochs = claims.iter_heights().map(|height| local.find_epoch(height));
     raw_epochs.extend(requested_epochs.map(|epoch| epoch..epoch + 1));
     raw_epochs.remove(local.get_epoch_count()..u64::MAX);
-    let newest_epochs =
-        Vec::from_iter(raw_epochs.iter().cloned().flatten().rev().take(MAX_RETAINED_EPOCH_COUNT));
+    let newest_epochs = Vec::from_iter(
+        node.exclude_window(&raw_epochs).into_iter().flatten().rev().take(MAX_RETAINED_EPOCH_COUNT),
+    );
     let lacks_history = || {
         let missing_slices = local.get_missing_slices();
         (missing_slices.iter().flat_map(|epochs| needs.idle_epochs.gaps(epochs)).flatten())
@@ -90,10 +92,12 @@ pub(crate) fn may_fetch_raw(
     epoch: u64,
     fetched_epochs: &[u64],
 ) -> bool {
-    let raw_epochs = node.local.get_raw_epochs();
-    let new_epochs = fetched_epochs.iter().copied().filter(|epoch| !raw_epochs.contains(epoch));
-    raw_epochs.contains(&epoch)
-        || raw_epochs.iter().cloned().flatten().chain(new_epochs).count() < MAX_RETAINED_EPOCH_COUNT
+    let mut raw_epochs = node.local.get_raw_epochs().clone();
+    let is_started = raw_epochs.contains(&epoch);
+    raw_epochs.extend(fetched_epochs.iter().map(|&epoch| epoch..epoch + 1));
+    is_started
+        || node.get_window_epochs().contains(&epoch)
+        || node.exclude_window(&raw_epochs).into_iter().flatten().count() < MAX_RETAINED_EPOCH_COUNT
         || is_kept_raw_by_most_holders(node, fetcher, epoch, |peer| !peer.info.is_introduced)
         || is_kept_raw_by_most_holders(node, fetcher, epoch, |peer| peer.info.is_outbound)
         || !peering.is_discovering() && has_too_few_holders(node, peering, fetcher, epoch)
@@ -148,7 +152,7 @@ pub(crate) fn is_kept_raw_by_most_holders(
         let peers = fetcher.peers.iter().filter(|(_, peer)| is_witness(peer) && is_counted(peer));
         BTreeSet::from_iter(peers.map(|(_, peer)| peer.info.subnet)).len()
     };
-    let is_raw = |peer: &Peer| peer.announcement.raw_heights.overlaps(&heights);
+    let is_raw = |peer: &Peer| peer.unsaved_heights.overlaps(&heights);
     count_subnets(&|_| true) > 1
         && 2 * count_subnets(&is_raw)
             > count_subnets(&|peer| is_raw(peer) || peer.has_slice(epoch) && !peer.has_storage_role)

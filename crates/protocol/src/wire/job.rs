@@ -322,6 +322,8 @@ pub struct Inventory {
     pub spare_epoch_count: Option<u64>,
     /// The epochs of that reserve for which the disk has no room.
     pub reserve_deficit_epoch_count: u64,
+    /// The body bytes of sealed epochs that may stay raw within the storage cap.
+    pub window_bytes: u64,
 }
 
 impl Inventory {

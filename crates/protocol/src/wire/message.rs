@@ -115,6 +115,9 @@ pub enum Control {
     },
     /// Replaces the sender's previous claims. It precedes the announcement of the same state.
     KeyClaims(Box<KeyClaims>),
+    /// The further heights that the sender holds raw, and does not take for unsaved. It replaces the previous ones from
+    /// the next announcement on, and proves nothing.
+    RawWindow(#[serde(deserialize_with = "crate::wire::deserialize_range_set")] RangeSet<u64>),
 }
 
 /// The symbols that a rebuilding node has verified. Each can be requested as [`DropletId::new_symbol`].
@@ -237,7 +240,7 @@ pub struct Announcement {
     /// The epochs of which the sender serves every slice. They travel as the `slice_epochs` of [`ARCHIVE_SLICE`].
     #[serde(skip)]
     pub archived_epochs: RangeSet<u64>,
-    /// The heights for which the sender holds the raw body.
+    /// The heights for which the sender holds the raw body. The receiver adds those of [`Control::RawWindow`].
     #[serde(deserialize_with = "crate::wire::deserialize_range_set")]
     pub raw_heights: RangeSet<u64>,
     /// Whether the sender asks to be told of each change at once, and not every few blocks.

@@ -38,6 +38,9 @@ pub const BUNDLE_ROOTS_CAPABILITY: u64 = 1 << 7;
 /// The bit of [`Hello::capabilities`] for introductions that name a slice id, and for provisional slices.
 pub const SLICE_INTRODUCTIONS_CAPABILITY: u64 = 1 << 8;
 
+/// The sender understands [`Control::RawWindow`](crate::Control::RawWindow).
+pub const RAW_WINDOW_CAPABILITY: u64 = 1 << 12;
+
 /// The bit of [`Hello::capabilities`] for [`PeeringMessage::StandingRequest`] and [`PeeringMessage::UplinkOffer`].
 pub const STANDING_REQUESTS_CAPABILITY: u64 = 1 << 13;
 

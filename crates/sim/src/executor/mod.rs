@@ -103,6 +103,7 @@ impl Executor {
         if !std::mem::take(&mut context.store.may_have_changed) {
             return;
         }
+        context.store.update_window_bytes(&context.world.chain);
         let (chain, store) = (&context.world.chain, &*context.store);
         let changes =
             self.published_certificates.list_changes(chain, &store.certificates, store.header_count);

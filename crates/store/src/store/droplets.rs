@@ -14,6 +14,8 @@ use crate::error::{Result, StoreError};
 use crate::slice_file::SliceFile;
 use crate::slices::{SliceStore, check_size};
 
+/// The framing of raw bodies takes less than one part in this many, for blocks that are large enough for the cap.
+const RAW_OVERHEAD_DIVISOR: u64 = 100;
 /// Reserved for each file of droplets, for its rounding to disk blocks and for its directory entry.
 const FILE_OVERHEAD_BYTES: u64 = 4096 + 64;
 /// Bounds the record of a repair file, without the part that grows with its droplets.
@@ -155,6 +157,18 @@ impl Store {
             index.map(|index| file.read_range(index, get_range(file), pool)).transpose()
         });
         Ok(payload?.flatten())
+    }
+
+    /// Returns the body bytes that fit raw in what the storage cap leaves of the epochs whose slice is held, in steps of
+    /// a sixteenth of an epoch. It takes each epoch to be of the least size.
+    pub fn count_spare_bytes(&self) -> u64 {
+        let (epoch_bytes, usage) = (self.genesis.coding.epoch_bytes, self.get_usage());
+        let epoch_count: u64 = self.get_slice_epochs().iter().map(|epochs| epochs.end - epochs.start).sum();
+        let spare_bytes = (epoch_count * epoch_bytes / 1000 * STORAGE_CAP_PER_MILLE)
+            .saturating_sub(usage.total_bytes.saturating_sub(usage.raw_bytes));
+        let (body_bytes, step_bytes) =
+            (spare_bytes - spare_bytes / RAW_OVERHEAD_DIVISOR, epoch_bytes.div_ceil(16));
+        body_bytes / step_bytes * step_bytes
     }
 
     /// Each epoch has its own budget, so that repairs cannot use the space of slices that are still missing.

@@ -31,6 +31,18 @@ pub fn measure_directory(directory: &Path) -> u64 {
     list_files(directory).iter().map(|(_, byte_count)| byte_count).sum()
 }
 
+/// Returns the first height of the newest sealed epochs that fit raw under the cap beside `coded_bytes`.
+pub(super) fn find_window_height(chain: &TrueChain, coded_bytes: u64) -> u64 {
+    let end_height = chain.get_sealed_block_count();
+    let spare_bytes = ((chain.get_body_bytes(0..end_height) as f64 * MAX_SEALED_FRACTION) as u64)
+        .saturating_sub(coded_bytes);
+    let first_heights = chain.get_epochs().into_iter().rev().map(|epoch| epoch.summary.first_height);
+    first_heights
+        .take_while(|&height| chain.get_body_bytes(height..end_height) <= spare_bytes)
+        .last()
+        .unwrap_or(end_height)
+}
+
 /// Checks a directory of `used_bytes`, whose node may hold the blocks from `saved_block_count` on, and
 /// `old_tail`, raw.
 pub fn check_disk_use(

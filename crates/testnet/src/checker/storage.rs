@@ -13,6 +13,7 @@ use rangemap::RangeSet;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+use super::disk::find_window_height;
 use super::inventory::{DropletKey, Inventory, read_inventory};
 use super::{check_disk_use, measure_directory};
 
@@ -139,15 +140,17 @@ pub fn check_storage(
             });
             coded_epochs.for_each(|epoch| exempt_heights.remove(epoch.summary.get_heights()));
         }
+        let coded_bytes = used_bytes.saturating_sub(inventory.raw_bytes);
+        let window_height = find_window_height(chain, coded_bytes);
         let results = [
             check_droplets(inventory, &true_digests),
             check_retention(inventory, &epochs, node.required_block_count),
             check_acknowledgments(inventory, &node.required_raw_heights),
-            check_pruning(inventory, saved_block_count, &exempt_heights),
+            check_pruning(inventory, saved_block_count.min(window_height), &exempt_heights),
             check_disk_use(chain, used_bytes, saved_block_count, &exempt_heights),
         ];
         StorageResult {
-            coded_bytes: used_bytes.saturating_sub(inventory.raw_bytes),
+            coded_bytes,
             droplet_count: inventory.droplets.len(),
             findings: inventory
                 .findings

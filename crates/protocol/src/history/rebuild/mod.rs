@@ -109,6 +109,10 @@ impl Rebuild {
         self.fetches.values().map(|fetch| fetch.get_total_bytes() - fetch.get_unknown_bytes()).sum()
     }
 
+    pub(crate) fn is_mostly_decoded(&self, epoch: u64) -> bool {
+        self.fetches.get(&epoch).is_some_and(|fetch| 2 * fetch.get_unknown_bytes() < fetch.get_total_bytes())
+    }
+
     /// Applies a peer's announcement or departure.
     pub(crate) fn update_holder(&mut self, fetcher: &Fetcher, connection: ConnectionId) {
         self.fetches.values_mut().for_each(|fetch| fetch.update_holder(fetcher, connection));

@@ -47,7 +47,9 @@ impl Protocol {
             {
                 return FetchState::Idle;
             }
-            if needs.reads.ranges.iter().any(|heights| heights.start == height) {
+            if needs.window.epochs.contains(&epoch)
+                || needs.reads.ranges.iter().any(|heights| heights.start == height)
+            {
                 return FetchState::Active;
             }
             if needs.reserve_blocked_epochs.contains(&epoch) {

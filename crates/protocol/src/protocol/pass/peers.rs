@@ -7,8 +7,9 @@ impl Protocol {
     pub(super) fn review_demand(&mut self) {
         let need = self.get_peer_need();
         self.peer_need = need;
-        let is_discovery_limited =
-            need == PeerNeed::Following && self.manifests.join.is_discovery_limited(&self.node);
+        let is_discovery_limited = need == PeerNeed::Following
+            && !self.saver.is_active()
+            && self.manifests.join.is_discovery_limited(&self.node);
         self.peering.set_discovery_limited(self.node.now, is_discovery_limited);
         self.demand.poll(
             &self.node,
@@ -36,9 +37,7 @@ impl Protocol {
                 is_stalled: may_replace_peers && self.rebuild.has_stalled_epoch(),
                 is_peer_limited: may_replace_peers && self.rebuild.is_peer_limited,
             }
-        } else if let Some(epoch) =
-            self.coverage.get_epoch(node).or(self.saver.find_unsaved_epoch(node)).or_else(find_partial_epoch)
-        {
+        } else if let Some(epoch) = self.coverage.get_epoch(node).or_else(find_partial_epoch) {
             PeerNeed::Checking { epoch }
         } else if let Some(epoch) = self.certificates.find_searched_epoch(node) {
             PeerNeed::Checking { epoch }

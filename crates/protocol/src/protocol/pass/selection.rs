@@ -18,6 +18,7 @@ impl Protocol {
         let postponed_epochs = self.postponement.get_postponed_epochs(is_coverage_running);
         self.needs.preemption = Preemption { postponed_epochs, is_coverage_running, ..self.needs.preemption };
         self.needs.preemption.update_store_wait(node, fetcher, &self.rebuild, deferred_epochs);
+        self.needs.window.select_epochs(node, fetcher, &self.rebuild, deferred_epochs);
         self.needs.update(
             node,
             peering,

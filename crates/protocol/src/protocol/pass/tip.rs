@@ -46,7 +46,8 @@ impl Protocol {
         let unavailable_epochs = self.postponement.get_unavailable_epochs();
         let is_fetching_history = self.needs.coded_epochs.iter().any(|&epoch| {
             !unavailable_epochs.contains(&epoch) && self.manifests.verifier.epoch != Some(epoch)
-        }) || !self.manifests.join.get_deferred_epochs().is_empty();
+        }) || !self.needs.window.epochs.is_empty()
+            || !self.manifests.join.get_deferred_epochs().is_empty();
         self.load.update(node.get_time(), &node.local, is_fetching_history, self.serving.is_contended());
         let is_catching_up = self.certificates.is_catching_up(node);
         self.announcer.set_load(node, if is_catching_up { Load::Syncing } else { self.load.get_load() });

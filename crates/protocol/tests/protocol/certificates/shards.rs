@@ -177,7 +177,7 @@ fn archived_certificate_is_saved_only_if_enough_peers_hold_it_raw_or_coded() {
             .for_each(|peer| peer.report.raw_heights = HeightMask::from_iter([21]));
         let summary = IntervalSummary { raw_heights: HeightMask::from_iter([1]), ..Default::default() };
         let mut harness = Harness::new(summary, false, &[peers]);
-        harness.protocol.challenge_archived_epoch(0);
+        harness.protocol.challenge_archived_epochs(0..1);
         harness.protocol.challenge_archived_certificates([(0, (1..=last_height).collect())].into());
         assert_eq!(harness.run_for(RUN_TIME).protocol.find_unsaved_archived_certificate(), expected_height);
     }

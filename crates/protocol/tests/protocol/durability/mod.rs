@@ -12,3 +12,5 @@ mod retention;
 mod rule;
 mod saved_height;
 mod temporary_peers;
+mod visits;
+mod window;

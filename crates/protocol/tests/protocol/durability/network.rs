@@ -1,7 +1,7 @@
 //! One state machine with scripted peers, and an executor that tracks only what is stored.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use cistern_protocol::*;
 use ed25519_dalek::SigningKey;
 use rangemap::RangeSet;
 
+use super::reached_peers::add_advertised_peer;
 use crate::common::*;
 
 pub const MIN_SAVED_SLICES: u32 = 6;
@@ -63,7 +64,14 @@ pub struct Network {
     /// The time between two polls of the node.
     pub step: Duration,
     pub events: Vec<Event>,
-    /// How every dial ends. With `None` it stays in progress.
+    pub last_window: Option<RangeSet<u64>>,
+    /// The slice and the behavior of the holders that accept a dial, by the index of their record.
+    pub listeners: BTreeMap<u8, (u8, Behavior)>,
+    /// The dials that those have accepted, the connections of them that are open, and the most at any time.
+    pub dial_count: u32,
+    pub socket_count: usize,
+    pub max_socket_count: usize,
+    /// How every other dial ends. With `None` it stays in progress.
     pub dial_failure: Option<DialFailure>,
     /// The answer to the next query for addresses.
     records: Vec<PeerRecord>,
@@ -125,6 +133,11 @@ impl Network {
             check_delay: Duration::ZERO,
             step: STEP,
             events: Vec::new(),
+            last_window: None,
+            listeners: BTreeMap::new(),
+            dial_count: 0,
+            socket_count: 0,
+            max_socket_count: 0,
             dial_failure: None,
             records: Vec::new(),
             epoch_count,
@@ -241,6 +254,15 @@ impl Network {
                         self.publish_inventory();
                         self.events.extend(outcome.map(Event::Outcome));
                     }
+                    Action::Dial(SocketAddr::V4(address))
+                        if let [127, 2, index, 1] = address.ip().octets()
+                            && let Some(&(slice, behavior)) = self.listeners.get(&index) =>
+                    {
+                        let connection = add_advertised_peer(self, index, slice);
+                        self.behaviors.insert(connection, behavior);
+                        (self.dial_count, self.socket_count) = (self.dial_count + 1, self.socket_count + 1);
+                        self.max_socket_count = self.max_socket_count.max(self.socket_count);
+                    }
                     Action::Dial(address) => {
                         self.events.extend(self.dial_failure.map(|kind| Event::DialFailed {
                             address,
@@ -251,7 +273,7 @@ impl Network {
                     Action::Send {
                         connection,
                         message: Message::Control(Control::Peering(PeeringMessage::Query(_))),
-                    } if !self.records.is_empty() => {
+                    } if !self.records.is_empty() || !self.listeners.is_empty() => {
                         let records =
                             PeeringMessage::Records(self.records.drain(..).map(Into::into).collect());
                         self.events.push(Event::Received {
@@ -269,7 +291,13 @@ impl Network {
                     Action::Send { message: Message::Control(Control::Announce(announcement)), .. } => {
                         self.last_announcement = *announcement
                     }
-                    Action::Disconnect(_) => self.disconnect_count += 1,
+                    Action::Send { message: Message::Control(Control::RawWindow(heights)), .. } => {
+                        self.last_window = Some(heights)
+                    }
+                    Action::Disconnect(_) => {
+                        self.disconnect_count += 1;
+                        self.socket_count = self.socket_count.saturating_sub(1);
+                    }
                     _ => {}
                 }
             }

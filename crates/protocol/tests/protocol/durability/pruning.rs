@@ -181,7 +181,7 @@ fn a_proof_deletes_nothing_before_the_own_slice_is_stored_or_after_it_expires() 
 #[test]
 fn an_archived_epoch_is_saved_only_by_its_own_samples() {
     let mut network = Network::new(2, Inventory::default());
-    network.protocol.challenge_archived_epoch(0);
+    network.protocol.challenge_archived_epochs(0..1);
     network.add_holders(0..5, Honest).add_holders(5..7, Busy).run_for(3);
     let expected = ChallengeProgress {
         claimed_slice_count: 7,
@@ -191,38 +191,10 @@ fn an_archived_epoch_is_saved_only_by_its_own_samples() {
     };
     assert_eq!(network.protocol.get_challenge_progress(), expected);
 
-    network.protocol.challenge_archived_epoch(1);
+    network.protocol.challenge_archived_epochs(1..2);
     network.behaviors.insert(ConnectionId(1), Corrupt);
     assert!(network.add_holders(7..8, Honest).run_for(3).inventory.saved_epochs.is_empty());
     assert_eq!(network.add_holders(8..9, Honest).run_for(3).inventory.saved_epochs, create_set(1..2));
-}
-
-#[test]
-fn keys_of_one_host_are_replaced_only_for_holders_in_other_subnets() {
-    for record_count in [0, 200] {
-        let mut network = create_raw_holder();
-        network.add_holders(0..3, Honest).add_records(50..50 + record_count);
-        (3..12)
-            .for_each(|slice| _ = network.add_peer(slice, Honest, Some([127, 9, 9, 1].into()), true, false));
-        assert_eq!(network.run_for(1).disconnect_count > 0, record_count > 0);
-    }
-}
-
-#[test]
-fn duplicates_are_replaced_only_if_the_connections_are_full_and_an_address_is_untried() {
-    for (duplicate_count, address_count, expects_replacement) in
-        [(6, 200, true), (3, 200, false), (6, 0, false)]
-    {
-        let mut network = create_raw_holder();
-        network.add_holders(0..6, Honest).add_holders(0..duplicate_count, Honest);
-        network.add_records(50..50 + address_count);
-        assert_eq!(
-            network.run_for(1).disconnect_count > 0,
-            expects_replacement,
-            "{duplicate_count} {address_count}"
-        );
-        assert_unsaved(network.run_for(3));
-    }
 }
 
 #[test]
@@ -230,7 +202,7 @@ fn a_slow_check_of_one_epoch_confirms_no_holder_of_another() {
     let mut network = Network::new(2, Inventory { slice_epochs: create_set(0..2), ..create_inventory(0..4) });
     network.check_delay = Duration::from_secs(35);
     network
-        .add_holders(0..6, Honest)
+        .add_holders(0..6, WithholdsEpoch(1))
         .run_for(1)
         .behaviors
         .values_mut()

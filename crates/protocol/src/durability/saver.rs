@@ -1,0 +1,393 @@
+//! Deciding that raw epochs are saved. One visit to a holder collects a sample for each epoch that needs a proof.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use cistern_code::Buffer;
+
+use super::challenge::{CHALLENGE_TIMEOUT, Challenge, MAX_CHALLENGE_DURATION};
+use super::tour::HolderTour;
+use crate::fetch::{PendingRequest, Requester};
+use crate::history::rebuild::Rebuild;
+use crate::peers::Peering;
+use crate::saved_rule::{SavedRule, Tally, Verdict};
+use crate::state::blame::blame_false_droplet;
+use crate::state::fetcher::Fetcher;
+use crate::state::holders::{VerifiedHolders, describe_record, record_holders};
+use crate::state::node::NodeState;
+use crate::wire::event::Actions;
+use crate::wire::ids::ConnectionId;
+use crate::wire::job::{BlockOrigin, Job, LocalError};
+use crate::wire::message::{MAX_OUTSTANDING_REQUESTS, Request};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The samples that a holder queues at once.
+const MAX_CHALLENGE_COUNT: usize = MAX_OUTSTANDING_REQUESTS as usize;
+/// How long samples wait for those of slower holders. Each check reads the whole raw epoch.
+const SAMPLE_BATCH_DELAY: Duration = Duration::from_secs(2);
+/// A decoded epoch is stored raw if no further slice is claimed or verified for this long plus this many typical
+/// latencies of a droplet.
+const DECODED_STALL_TIMEOUT: Duration = Duration::from_secs(4);
+const DECODED_STALL_LATENCY_COUNT: f64 = 8.0;
+
+/// Describes [`ChallengeProgress::is_limited_by_subnet_cap`] to an operator.
+pub const SUBNET_CAP_CAUSE: &str = "peers claim enough slices, but in too few subnets; raise \
+    --max-holders-per-subnet only if you trust the nodes that share a subnet, and they do not fail together";
+
+/// The distinct slices of one epoch that a challenge has found, within the caps for each address group.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ChallengeProgress {
+    /// Those that connected and visited peers announce.
+    pub claimed_slice_count: u32,
+    /// Those of which a dialable holder sent a correct sample. None is asked while too few holders are known.
+    pub confirmed_slice_count: u32,
+    /// Those that save the epoch, given the duplicates among its holders.
+    pub required_slice_count: u32,
+    /// Whether only `max_holders_per_subnet` keeps the claims from sufficing.
+    pub is_limited_by_subnet_cap: bool,
+}
+
+/// A partly raw epoch that is checked against its complete decoder.
+#[derive(Clone, Copy, Debug)]
+struct DecodedEpoch {
+    epoch: u64,
+    started_at: Duration,
+    /// The most claimed plus verified slices so far.
+    evidence_count: u32,
+    progress_at: Duration,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Saver {
+    challenges: BTreeMap<u64, Challenge>,
+    /// The epochs for which a job runs. No challenge of theirs starts or expires meanwhile.
+    running_epochs: BTreeSet<u64>,
+    /// Exists while an epoch needs a proof.
+    tour: Option<HolderTour>,
+    /// Epochs take turns, so that those that cannot be saved do not hold back the others.
+    next_epoch: u64,
+    poll_at: Duration,
+    polled_at: Duration,
+    /// The epochs outside the store that have no proof yet. If it is set, no other is challenged.
+    archived_epochs: Option<BTreeSet<u64>>,
+    /// The first of the last call of [`Self::set_archived_epochs`].
+    first_archived_epoch: u64,
+    decoded_epoch: Option<DecodedEpoch>,
+    /// Whether only `max_holders_per_subnet` prevented the last challenge, after the search for holders.
+    pub(crate) is_limited_by_subnet_cap: bool,
+}
+
+impl Saver {
+    /// The first archived epoch without a proof, if the node checks an archive.
+    pub(crate) fn get_archived_epoch(&self) -> Option<u64> {
+        Some(self.archived_epochs.as_ref()?.first().copied().unwrap_or(self.first_archived_epoch))
+    }
+
+    pub(crate) fn set_archived_epochs(&mut self, epochs: Range<u64>) {
+        self.challenges.retain(|epoch, _| epochs.contains(epoch));
+        (self.first_archived_epoch, self.poll_at) = (epochs.start, Duration::ZERO);
+        self.archived_epochs = Some(epochs.collect());
+    }
+
+    /// Whether an epoch needs a proof, so that [`Self::poll`] has work.
+    pub(crate) fn is_active(&self) -> bool {
+        self.tour.is_some()
+    }
+
+    pub(crate) fn get_progress(
+        &self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
+    ) -> ChallengeProgress {
+        let epoch = self.get_archived_epoch();
+        let tally = epoch.map(|epoch| self.count_holders(node, peering, fetcher, epoch)).unwrap_or_default();
+        ChallengeProgress {
+            claimed_slice_count: tally.claimed_count,
+            confirmed_slice_count: tally.verified_count,
+            required_slice_count: tally.get_required_count(&node.config.coding),
+            is_limited_by_subnet_cap: self.is_limited_by_subnet_cap,
+        }
+    }
+
+    fn count_holders(&self, node: &NodeState, peering: &Peering, fetcher: &Fetcher, epoch: u64) -> Tally {
+        let no_holders = VerifiedHolders::new();
+        let confirmed = self.challenges.get(&epoch).map_or(&no_holders, |challenge| &challenge.confirmed);
+        let holders =
+            self.tour.as_ref().map(|tour| tour.list_holders(node, peering, fetcher, epoch, confirmed));
+        node.config.get_saved_rule().count_holders(&holders.unwrap_or_default())
+    }
+
+    /// The first epochs, in their turn, that need a proof now and have no challenge.
+    fn list_due_epochs(&self, node: &NodeState, fetcher: &Fetcher) -> Vec<u64> {
+        let list_epochs = || -> Box<dyn Iterator<Item = u64>> {
+            match &self.archived_epochs {
+                Some(epochs) => Box::new(epochs.iter().copied()),
+                None => Box::new(iter_unproven_epochs(node, fetcher)),
+            }
+        };
+        let epochs = (self.decoded_epoch.map(|decoded| decoded.epoch).into_iter())
+            .chain(list_epochs().filter(|&epoch| epoch >= self.next_epoch))
+            .chain(list_epochs().take_while(|&epoch| epoch < self.next_epoch));
+        epochs.filter(|epoch| !self.challenges.contains_key(epoch)).take(MAX_CHALLENGE_COUNT).collect()
+    }
+
+    /// Challenges the holders of a partly raw epoch while its decoder is open, so that a saved one never reaches the
+    /// disk. Returns the epoch if it must be stored raw, since no proof is in sight, or may be, within the window.
+    pub(crate) fn review_decoded_epoch(
+        &mut self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
+        rebuild: &Rebuild,
+    ) -> Option<u64> {
+        let (now, partial_epoch) = (node.get_time(), rebuild.find_unproven_partial_epoch(node));
+        let epoch = partial_epoch.filter(|epoch| !node.get_window_epochs().contains(epoch));
+        if let Some(closed) = self.decoded_epoch.take_if(|decoded| Some(decoded.epoch) != epoch)
+            && !node.local.has_all_bodies(closed.epoch)
+        {
+            self.challenges.remove(&closed.epoch);
+        }
+        let Some(epoch) = epoch else { return partial_epoch };
+        let tally = if now >= self.poll_at {
+            self.count_holders(node, peering, fetcher, epoch)
+        } else {
+            Tally::default()
+        };
+        let decoded = (self.decoded_epoch).get_or_insert(DecodedEpoch {
+            epoch,
+            started_at: now,
+            progress_at: now,
+            evidence_count: 0,
+        });
+        if tally.claimed_count + tally.verified_count > decoded.evidence_count {
+            (decoded.evidence_count, decoded.progress_at) = (tally.claimed_count + tally.verified_count, now);
+        }
+        let coding = &node.config.coding;
+        let latency_s =
+            fetcher.peers.typical.get_latency_s(coding.epoch_bytes / u64::from(coding.symbol_count));
+        let stall_timeout =
+            DECODED_STALL_TIMEOUT + Duration::from_secs_f64(DECODED_STALL_LATENCY_COUNT * latency_s);
+        let is_stalled = now > decoded.progress_at + stall_timeout && !self.running_epochs.contains(&epoch);
+        (is_stalled || now > decoded.started_at + CHALLENGE_TIMEOUT).then_some(epoch)
+    }
+
+    pub(crate) fn handle_response(
+        &mut self,
+        peering: &Peering,
+        fetcher: &Fetcher,
+        pending: &PendingRequest,
+        payload: Buffer,
+    ) {
+        if let Request::DropletRange { epoch, .. } = pending.request
+            && let Some((challenge, peer)) =
+                self.challenges.get_mut(&epoch).zip(fetcher.peers.get(pending.connection))
+        {
+            challenge.add_sample(peering, peer, pending, payload);
+        }
+    }
+
+    pub(crate) fn handle_symbol_size(
+        &mut self,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        epoch: u64,
+        result: Result<u64, LocalError>,
+    ) {
+        if let Some((challenge, symbol_bytes)) = self.end_job(node, fetcher, epoch, result) {
+            challenge.symbol_bytes = Some(symbol_bytes);
+        }
+    }
+
+    pub(crate) fn handle_checked(
+        &mut self,
+        node: &mut NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+        epoch: u64,
+        result: Result<Vec<(ConnectionId, bool)>, LocalError>,
+    ) {
+        let Some((challenge, verdicts)) = self.end_job(node, fetcher, epoch, result) else { return };
+        for (source, is_correct) in verdicts {
+            challenge.record_verdict(source, is_correct);
+            if !is_correct {
+                let reason = format!("sent a false droplet sample (epoch {epoch})");
+                blame_false_droplet(node, peering, fetcher, actions, (source, epoch), None, reason);
+            }
+        }
+        let Some(tour) = &mut self.tour else { return };
+        let holders = tour.list_holders(node, peering, fetcher, epoch, &self.challenges[&epoch].confirmed);
+        if record_holders(node, actions, epoch, &holders) {
+            tour.record_success();
+            self.challenges.remove(&epoch);
+            self.archived_epochs.iter_mut().for_each(|epochs| _ = epochs.remove(&epoch));
+            node.proofs.has_failed = false;
+        }
+    }
+
+    fn end_job<T>(
+        &mut self,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        epoch: u64,
+        result: Result<T, LocalError>,
+    ) -> Option<(&mut Challenge, T)> {
+        self.running_epochs.remove(&epoch);
+        self.poll_at = node.get_time();
+        match result {
+            Ok(value) => Some((self.challenges.get_mut(&epoch)?, value)),
+            Err(error) => {
+                // An epoch that was found saved meanwhile may have been pruned under the job.
+                if self.challenges.remove(&epoch).is_some() && node.get_proof(epoch).is_none() {
+                    self.poll_at = fetcher.record_local_error(node, error);
+                }
+                None
+            }
+        }
+    }
+
+    pub(crate) fn poll(
+        &mut self,
+        node: &mut NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+    ) {
+        let now = node.get_time();
+        if now < self.poll_at {
+            return;
+        }
+        let elapsed = now - std::mem::replace(&mut self.polled_at, now);
+        self.poll_at = now + POLL_INTERVAL;
+        self.end_challenges(node, peering, fetcher);
+        let due_epochs = self.list_due_epochs(node, fetcher);
+        if due_epochs.is_empty() && self.challenges.is_empty() {
+            self.is_limited_by_subnet_cap = false;
+            return self.tour.take().into_iter().for_each(|_| peering.end_tour(now, actions));
+        }
+        let mut tour = self.tour.take().unwrap_or_else(|| HolderTour::new(now, peering));
+        self.start_challenges(node, peering, fetcher, actions, &mut tour, due_epochs);
+        self.challenges
+            .values_mut()
+            .for_each(|challenge| challenge.request_samples(node, peering, fetcher, actions));
+
+        let rule = node.config.get_saved_rule();
+        let are_samples_enough = |(&epoch, challenge): (&u64, &Challenge)| {
+            let responders = challenge.list_responders();
+            responders.len() >= rule.coding.min_saved_slices as usize
+                && rule
+                    .prove_saved(epoch, &tour.list_holders(node, peering, fetcher, epoch, &responders))
+                    .is_some()
+        };
+        let is_complete = !self.challenges.is_empty() && self.challenges.iter().all(are_samples_enough);
+        if is_complete {
+            tour.is_advancing = false;
+        } else {
+            tour.poll(node, peering, fetcher, actions, &self.challenges);
+        }
+        let is_waiting = fetcher.requests.iter_claims(Requester::Saving).next().is_some();
+        for (&epoch, challenge) in &mut self.challenges {
+            challenge.extend_timeout(if tour.is_advancing {
+                elapsed.min(4 * POLL_INTERVAL)
+            } else {
+                Duration::ZERO
+            });
+            let is_decoded = self.decoded_epoch.is_some_and(|decoded| decoded.epoch == epoch);
+            let is_batch_due = (is_decoded || !tour.is_advancing)
+                && (!is_waiting || now >= challenge.checked_at + SAMPLE_BATCH_DELAY);
+            let is_overdue = now >= challenge.checked_at + CHALLENGE_TIMEOUT / 3;
+            if (is_complete || is_batch_due || is_overdue)
+                && !challenge.samples.is_empty()
+                && self.running_epochs.insert(epoch)
+            {
+                challenge.checked_at = now;
+                let origin = if is_decoded { BlockOrigin::Decoder(epoch) } else { BlockOrigin::Raw };
+                actions.run_job(Job::CheckSamples {
+                    epoch,
+                    origin,
+                    samples: std::mem::take(&mut challenge.samples),
+                });
+            }
+        }
+        self.tour = Some(tour);
+    }
+
+    /// Discards the challenges that have expired, or whose epoch has another proof.
+    fn end_challenges(&mut self, node: &mut NodeState, peering: &Peering, fetcher: &Fetcher) {
+        let now = node.get_time();
+        self.challenges.retain(|&epoch, _| node.get_proof(epoch).is_none());
+        let is_expired = |epoch: &u64, challenge: &mut Challenge| {
+            challenge.has_expired(now) && !self.running_epochs.contains(epoch)
+        };
+        if let Some((epoch, _)) = self.challenges.extract_if(.., is_expired).last()
+            && let Some(tour) = &mut self.tour
+        {
+            tour.record_failure(node, peering, fetcher, epoch);
+            node.proofs.has_failed = true;
+        }
+    }
+
+    /// Starts challenges up to the first of `epochs` for which too few holders are known. A small network thus sends no
+    /// samples.
+    fn start_challenges(
+        &mut self,
+        node: &mut NodeState,
+        peering: &mut Peering,
+        fetcher: &Fetcher,
+        actions: &mut Actions,
+        tour: &mut HolderTour,
+        mut epochs: Vec<u64>,
+    ) {
+        let (now, rule) = (node.get_time(), node.config.get_saved_rule());
+        epochs.retain(|epoch| !self.running_epochs.contains(epoch));
+        epochs.truncate(MAX_CHALLENGE_COUNT - self.challenges.len());
+        let mut last_epoch = None;
+        for epoch in epochs {
+            self.next_epoch = epoch + 1;
+            let mut holders = tour.list_holders(node, peering, fetcher, epoch, &VerifiedHolders::new());
+            let records = peering.iter_undialed_records().filter(|record| !tour.has_claim(record.key, epoch));
+            holders.extend(records.map(describe_record));
+            let is_hopeless =
+                |rule: SavedRule| rule.count_holders(&holders).get_verdict(&rule.coding) == Verdict::NotSaved;
+            self.is_limited_by_subnet_cap = false;
+            if is_hopeless(rule) {
+                self.is_limited_by_subnet_cap = !tour.is_advancing
+                    && !is_hopeless(SavedRule { max_holders_per_subnet: u32::MAX, ..rule });
+                node.proofs.has_failed |= !tour.is_advancing && peering.has_finished_discovery();
+                break;
+            }
+            self.running_epochs.insert(epoch);
+            actions.run_job(Job::LoadSymbolSize(epoch));
+            self.challenges.insert(epoch, Challenge::new(now, epoch));
+            last_epoch = last_epoch.max(Some(epoch));
+        }
+        if last_epoch.is_some()
+            || self.challenges.is_empty() && now >= tour.started_at + MAX_CHALLENGE_DURATION
+        {
+            tour.request_restart(now, peering, last_epoch);
+        }
+    }
+}
+
+/// The raw epochs whose slice is stored, and that need a proof now.
+///
+/// A window is proven and pruned once it is full. While the peers are loaded, that waits until the next seal overfills it.
+fn iter_unproven_epochs(node: &NodeState, fetcher: &Fetcher) -> impl Iterator<Item = u64> {
+    let (local, presumed_epochs) = (&node.local, node.get_presumed_saved_epochs());
+    let window_start = node.get_window_epochs().start;
+    let is_due = local.get_complete_raw_epochs().first().is_some_and(|epochs| {
+        presumed_epochs.is_empty()
+            || epochs.start < window_start
+            || epochs.start == window_start && !fetcher.peers.are_loaded()
+    });
+    // No deletion follows the proof of these, so one is enough.
+    let is_settled = move |epoch| {
+        (local.get_inventory().archived_epochs.contains(&epoch) || node.is_kept_in_window(epoch))
+            && (local.is_saved(epoch) || presumed_epochs.contains(&epoch))
+    };
+    (local.get_complete_raw_epochs().iter().filter(move |_| is_due).cloned().flatten())
+        .filter(move |&epoch| !is_settled(epoch))
+        .filter(|&epoch| local.has_slice(epoch) && node.get_proof(epoch).is_none())
+}

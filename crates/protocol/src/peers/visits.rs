@@ -1,0 +1,144 @@
+//! A tour of all known addresses, with a bounded number of short connections. See `journal/holder-visits.md`.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use rustc_hash::FxHashSet;
+
+use super::Peering;
+use super::connections::Connection;
+use super::selection::{find_candidates, rank_candidates};
+use crate::wire::event::Actions;
+use crate::wire::ids::ConnectionId;
+
+/// The visits in progress, other than slow ones.
+const VISIT_WINDOW_COUNT: usize = 32;
+/// A tour fills the outbound sockets up to this many. It leaves four of 64 for the other dials.
+const MAX_SOCKET_COUNT: usize = 60;
+/// A visit is slow after this many delays of a slow dial, and may be closed after that many.
+const SLOW_VISIT_FACTOR: u32 = 2;
+const VISIT_TIMEOUT_FACTOR: u32 = 5;
+
+#[derive(Debug, Default)]
+pub(super) struct Tour {
+    pub is_active: bool,
+    /// The start of each visit whose dial or connection may be open.
+    pub visits: BTreeMap<SocketAddr, Duration>,
+    /// The addresses that have had their visit. A dial that failed or was refused is none.
+    visited: FxHashSet<SocketAddr>,
+}
+
+/// The result of [`Peering::poll_tour`].
+#[derive(Debug, Default)]
+pub(crate) struct TourProgress {
+    /// Whether a visit is in progress and not slow, or an address that has never failed waits for one.
+    pub is_advancing: bool,
+    /// The visits that have just ended.
+    pub closed_connections: Vec<ConnectionId>,
+}
+
+impl Peering {
+    /// Makes every address due for a visit. The open ones start anew.
+    pub(crate) fn start_tour(&mut self, now: Duration) {
+        self.tour.visited.clear();
+        self.tour.visits.values_mut().for_each(|started_at| *started_at = now);
+        if !std::mem::replace(&mut self.tour.is_active, true) {
+            self.exchange.restart(now);
+        }
+    }
+
+    /// Closes the visits, except those that the outbound target has room for.
+    pub(crate) fn end_tour(&mut self, now: Duration, actions: &mut Actions) {
+        self.tour = Tour::default();
+        for id in Vec::from_iter(self.iter_visits().map(|(id, _)| id)) {
+            self.end_visit(now, id, actions);
+        }
+    }
+
+    /// Dials further addresses in the dialer's order, which no source of addresses controls. A visit stays open until
+    /// its socket is needed, and `is_finished` accepts it or it has timed out. A small network thus stays connected.
+    pub(crate) fn poll_tour(
+        &mut self,
+        now: Duration,
+        is_finished: impl Fn(ConnectionId) -> bool,
+        actions: &mut Actions,
+    ) -> TourProgress {
+        let connections = BTreeMap::from_iter(self.iter_visits().map(|(id, visit)| (visit.info.address, id)));
+        self.tour.visits.retain(|address, _| {
+            connections.contains_key(address) || self.dialer.pending.contains_key(address)
+        });
+        let (slow_delay, mut prompt_count, mut closable) = (self.get_slow_dial_delay(), 0, Vec::new());
+        for (address, &started_at) in &self.tour.visits {
+            let id = connections.get(address).copied();
+            let is_announced =
+                |&id: &ConnectionId| self.connections.get(id).is_some_and(|visit| visit.holdings.is_some());
+            if id.filter(is_announced).is_some_and(&is_finished)
+                || now >= started_at + VISIT_TIMEOUT_FACTOR * slow_delay
+            {
+                closable.extend(id.map(|id| (started_at, id, *address)));
+            } else {
+                prompt_count += usize::from(now < started_at + SLOW_VISIT_FACTOR * slow_delay);
+            }
+        }
+        if prompt_count >= VISIT_WINDOW_COUNT {
+            return TourProgress { is_advancing: true, ..TourProgress::default() };
+        }
+        let usage = self.get_usage();
+        let mut candidates = find_candidates(now, &self.book, &usage, false, usize::MAX, &mut self.random);
+        let due = &mut candidates.due;
+        due.retain(|(address, _)| !self.tour.visited.contains(address));
+        let has_fresh_address = due.iter().any(|(_, entry)| entry.failure_count == 0);
+        due.retain(|(_, entry)| entry.failure_count == 0 || !has_fresh_address);
+        let mut progress =
+            TourProgress { is_advancing: has_fresh_address || prompt_count > 0, ..TourProgress::default() };
+        if due.is_empty() {
+            return progress;
+        }
+        let addresses = rank_candidates(&candidates, usage, &mut self.random);
+        closable.sort_unstable();
+        let mut closable = closable.into_iter();
+        for address in addresses.into_iter().take(VISIT_WINDOW_COUNT - prompt_count) {
+            if !self.has_socket_for_visit(now)
+                && let Some((_, id, visited_address)) = closable.next()
+            {
+                self.tour.visited.insert(visited_address);
+                self.end_visit(now, id, actions);
+                progress.closed_connections.push(id);
+            }
+            if self.has_socket_for_visit(now) && self.book.authenticate(address) {
+                self.tour.visits.insert(address, now);
+                self.start_dial(now, address, actions);
+            }
+        }
+        progress
+    }
+
+    /// A node with many connections for other work still gets a full window.
+    fn has_socket_for_visit(&self, now: Duration) -> bool {
+        let free_count = self.count_free_descriptors();
+        let socket_count =
+            self.config.max_outbound_count.saturating_sub(free_count) + self.count_introduced_sockets(now);
+        let other_count = socket_count.saturating_sub(self.tour.visits.len());
+        free_count > 0
+            && (socket_count < MAX_SOCKET_COUNT || self.tour.visits.len() < get_min_visit_count(other_count))
+    }
+
+    fn end_visit(&mut self, now: Duration, id: ConnectionId, actions: &mut Actions) {
+        let Some(visit) = self.connections.get_mut(id) else { return };
+        visit.is_visit = false;
+        self.tour.visits.remove(&visit.info.address);
+        if self.get_outbound_count() > self.get_target_count() {
+            self.close_connection(now, id, "has been visited", actions);
+        }
+    }
+
+    pub(super) fn iter_visits(&self) -> impl Iterator<Item = (ConnectionId, &Connection)> {
+        self.connections.iter().filter(|(_, connection)| connection.is_visit)
+    }
+}
+
+/// The visits that may be open beside `other_count` outbound sockets, even if they exceed `MAX_SOCKET_COUNT`.
+fn get_min_visit_count(other_count: usize) -> usize {
+    if other_count < MAX_SOCKET_COUNT { 1 } else { VISIT_WINDOW_COUNT }
+}

@@ -1,0 +1,86 @@
+//! Which missing epochs a node fetches from the raw windows of its peers. See `journal/raw-window.md`.
+//!
+//! Any one peer has all of such an epoch, where a peel needs over a hundred slices.
+
+use std::ops::Range;
+
+use rand::RngExt;
+use rangemap::RangeSet;
+
+use crate::history::rebuild::Rebuild;
+use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
+use crate::witnesses::Votes;
+
+/// The part of an idle decode budget that holds requested and incomplete bodies, and its limit.
+const DECODE_BUDGET_DIVISOR: u64 = 4;
+const MAX_BODY_BYTES: u64 = 128 << 20;
+
+#[derive(Debug, Default)]
+pub(crate) struct WindowFetch {
+    pub(crate) epochs: RangeSet<u64>,
+    /// The fetch starts at this height, so that joiners hold different bodies and can serve each other.
+    first_height: Option<u64>,
+}
+
+impl WindowFetch {
+    /// Selects the epochs that fit in this node's window, and that too many of its drawn peers offer for all of them
+    /// to be liars. The slices of `deferred_epochs` are being copied.
+    pub(crate) fn select_epochs(
+        &mut self,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        rebuild: &Rebuild,
+        deferred_epochs: &RangeSet<u64>,
+    ) {
+        let local = &node.local;
+        let window_epochs = node.get_window_epochs();
+        let is_offered = |epoch| {
+            let heights = local.get_heights(epoch);
+            let holders = fetcher
+                .peers
+                .iter()
+                .filter(|(_, peer)| peer.info.is_outbound && peer.has_slice(epoch) && !peer.has_storage_role);
+            let answers = holders.map(|(_, peer)| {
+                (peer.info.address.ip(), peer.announcement.raw_heights.gaps(&heights).next().is_none())
+            });
+            let votes = Votes::count_answers(node.config.max_holders_per_subnet, answers);
+            // Each change discards work, so the two thresholds differ.
+            if self.epochs.contains(&epoch) { votes.exceeds_liar_fraction() } else { votes.is_majority() }
+        };
+        let missing_epochs = (local.get_missing_slices().into_iter())
+            .flat_map(|epochs| epochs.start.max(window_epochs.start)..epochs.end);
+        let epochs = missing_epochs.filter(|&epoch| {
+            !local.has_all_bodies(epoch)
+                && !local.lacks_only_new_bodies(epoch)
+                && !deferred_epochs.contains(&epoch)
+                && !node.slice_backlog.contains(epoch)
+                && !rebuild.is_mostly_decoded(epoch)
+                && is_offered(epoch)
+        });
+        self.epochs = epochs.map(|epoch| epoch..epoch + 1).collect();
+        self.first_height = self.epochs.first().zip(self.epochs.last()).map(|(first, last)| {
+            let heights = local.get_heights(first.start).start..local.get_heights(last.end - 1).end;
+            self.first_height.unwrap_or_else(|| fetcher.rng.random_range(heights))
+        });
+    }
+
+    /// The heights of the selected epochs and `tail_heights`, in the order in which they are requested.
+    pub(super) fn list_heights(&self, node: &NodeState, tail_heights: Range<u64>) -> Vec<Range<u64>> {
+        let first_height = self.first_height.unwrap_or_default();
+        let runs = (self.epochs.iter()).map(|epochs| {
+            node.local.get_heights(epochs.start).start..node.local.get_heights(epochs.end).start
+        });
+        let heights = RangeSet::from_iter(runs.chain(Some(tail_heights)).filter(|run| !run.is_empty()));
+        let list_part = |part: Range<u64>| {
+            heights.overlapping(part.clone()).map(move |run| run.start.max(part.start)..run.end.min(part.end))
+        };
+        [first_height..u64::MAX, 0..first_height].into_iter().flat_map(list_part).collect()
+    }
+
+    /// The memory for these bodies, beside that for new ones. Their sources are slow, so many must be under way.
+    pub(super) fn get_body_bytes(&self, node: &NodeState, is_decoding: bool) -> u64 {
+        let is_idle = !self.epochs.is_empty() && !is_decoding;
+        u64::from(is_idle) * (node.config.decode_budget_bytes / DECODE_BUDGET_DIVISOR).min(MAX_BODY_BYTES)
+    }
+}

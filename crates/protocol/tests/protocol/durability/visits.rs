@@ -1,0 +1,86 @@
+//! Challenges in a network that has more holders than the node keeps connections.
+
+use std::ops::Range;
+
+use cistern_protocol::*;
+
+use super::network::Behavior::*;
+use super::network::*;
+
+const REQUIRED_SLICE_COUNT: u32 = 80;
+const MAX_SOCKET_COUNT: usize = 64;
+
+/// Returns a node with `epoch_count` raw epochs, and one peer that reports the others.
+fn create_raw_holder(epoch_count: u64) -> Network {
+    let inventory = Inventory {
+        slice_epochs: create_set(0..epoch_count),
+        ..create_inventory(0..epoch_count * BLOCKS_PER_EPOCH)
+    };
+    let mut network = Network::with_config(epoch_count, inventory, |config| {
+        config.coding.min_saved_slices = REQUIRED_SLICE_COUNT
+    });
+    network.answers_pings = true;
+    network.add_holders(0..1, Honest);
+    network
+}
+
+fn add_listeners(network: &mut Network, indices: Range<u8>, behavior: Behavior) -> &mut Network {
+    network.listeners.extend(indices.clone().map(|index| (index, (index, behavior))));
+    network.add_records(indices)
+}
+
+#[test]
+fn one_visit_to_each_holder_proves_several_epochs_within_the_socket_limit() {
+    let mut network = create_raw_holder(5);
+    add_listeners(&mut network, 1..200, Honest).run_for(10);
+    assert_eq!(network.pruned_epochs, [0, 1, 2, 3, 4]);
+    assert!(network.max_socket_count <= MAX_SOCKET_COUNT, "{}", network.max_socket_count);
+    // The last window of visits is unnecessary.
+    assert!(network.dial_count <= REQUIRED_SLICE_COUNT + 32, "{}", network.dial_count);
+    assert!(network.run_for(20).socket_count <= 11, "{}", network.socket_count);
+}
+
+#[test]
+fn a_third_of_liars_only_delays_the_visits() {
+    for behavior in [Corrupt, Busy, Silent, Dripping] {
+        let mut network = create_raw_holder(1);
+        add_listeners(add_listeners(&mut network, 1..85, Honest), 85..128, behavior).run_for(20);
+        assert_eq!(network.pruned_epochs, [0], "{behavior:?}");
+        assert!(network.max_socket_count <= MAX_SOCKET_COUNT, "{behavior:?}: {}", network.max_socket_count);
+    }
+}
+
+#[test]
+fn holder_that_is_visited_again_counts_once_and_failed_tours_become_rare() {
+    let mut network = create_raw_holder(1);
+    add_listeners(add_listeners(&mut network, 1..70, Honest), 70..90, Busy).run_for(400);
+    assert!(network.pruned_epochs.is_empty());
+    // Tours start after about 0, 30, 90 and 210 s.
+    assert!((100..250).contains(&network.dial_count), "{}", network.dial_count);
+}
+
+#[test]
+fn visited_duplicates_count_although_they_sent_no_sample() {
+    for (duplicate_count, is_prune_expected) in [(4, true), (30, false)] {
+        let mut network = create_raw_holder(1);
+        add_listeners(&mut network, 1..85, Honest);
+        network.listeners.extend((100..100 + duplicate_count).map(|index| (index, (0, Busy))));
+        network.add_records(100..100 + duplicate_count).run_for(25);
+        assert_eq!(!network.pruned_epochs.is_empty(), is_prune_expected, "{duplicate_count}");
+    }
+}
+
+#[test]
+fn keys_of_one_host_on_all_connections_do_not_prevent_a_proof() {
+    let mut network = create_raw_holder(1);
+    (1..40).for_each(|slice| _ = network.add_peer(slice, Honest, Some([127, 9, 9, 1].into()), true, false));
+    assert!(network.run_for(1).pruned_epochs.is_empty());
+    assert_eq!(add_listeners(&mut network, 50..150, Honest).run_for(10).pruned_epochs, [0]);
+}
+
+#[test]
+fn holders_that_appear_after_failed_tours_save_the_epoch_at_once() {
+    let mut network = create_raw_holder(1);
+    assert!(add_listeners(&mut network, 1..75, Honest).run_for(200).pruned_epochs.is_empty());
+    assert_eq!(add_listeners(&mut network, 75..85, Honest).run_for(10).pruned_epochs, [0]);
+}

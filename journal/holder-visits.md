@@ -1,0 +1,33 @@
+# Proofs through short visits
+
+## Problem
+
+After each seal, every node raised its outbound target to 400 and held those connections until it had a proof. With 75% of the nodes undialable, 107
+inbound slots exist for each node, so each dial evicted someone who dialed again. An undialable node made 3,800 dials for one seal in
+`seal-connections.toml`, and home routers fail at 150 to 2,000 flows.
+
+## Design
+
+A *tour* dials the address book in the dialer's order, 32 addresses at a time. One visit collects a sample for each epoch that needs a proof. A visit is
+closed only when its socket is needed, so a network of up to 60 dialable nodes stays connected, as before.
+
+The proof must be no weaker than that of 400 simultaneous connections:
+
+| Risk | Answer |
+| --- | --- |
+| Visiting only distinct ids would take 200 dials, and hide the duplicates that the rule charges for. | Addresses are drawn regardless of their ids. That takes about 265. |
+| A duplicate that sends no sample is disconnected, and forgotten. | The tour keeps the claims of the visited peers. |
+| Samples accumulate from a network that never had enough holders at one time. | A challenge still expires after 30 s, unless addresses wait for their visit. Only that extends it, to at most 10 minutes. A key counts once. |
+| A holder is asked again until it gets a range that it has. | Each slice keeps its range for the whole challenge. |
+
+The tour replaces two rules that dropped duplicates and random peers to make room. A tour that fails is repeated after 30 s, doubling to 10 minutes, or
+at once for a new epoch or when new holders make the claims suffice.
+
+Cancelling a stalled dial was planned, and is not needed. It leaves the window after two seconds, and its socket closes after five.
+
+## Defects found by the tests
+
+- A restarted tour closed the visits that had stayed open, as timed out, before it had asked them. They now start anew.
+- The search for a newer tip dropped peers that were sending a response. The target of 400 had hidden that on every node with a raw epoch.
+
+## Results

@@ -1,0 +1,25 @@
+# The raw window
+
+## Problem
+
+A node that returns after an hour lacked six epochs, and had to peel each from about 125 distinct slices. Behind a router it keeps about 42
+undialable peers, so it queued at the dialable holders while the other uplinks were 42% idle. `returning.toml` took 490 s against a limit of 116 s.
+
+A slice takes 1.2% of history and the cap is 1.5%. At 14 TB the difference is 42 GB, and six hours of blocks are 8.6 GB. If every node keeps them raw,
+any one peer can serve any recent block.
+
+## Design
+
+| Question | Chosen | Rejected, by argument |
+| --- | --- | --- |
+| How large is it? | What the cap leaves of the epochs whose slice is held, measured from the directory, and at most six hours. Certificates and repair droplets shrink it by growing. | A fixed share of the cap, which a ledger with large certificates would exceed. |
+| When is an epoch proven? | Just before its deletion. A full window loses its oldest third in one [tour](holder-visits.md). | At the seal too: a second tour for each epoch, only to advance `saved_height`. |
+| What about `saved_height`? | A node that a ledger posts to keeps no window, and proves each epoch at its seal. On other nodes it lags by the window. | Advancing it on an estimate, on which a ledger would delete its own copy. |
+| How is it announced? | In its own message. Release 0.2.0 takes `raw_heights` for unsaved, and its joiners would fetch and await all of it. The 20 newest blocks stay there, since followers may still lack them. | A trailing field of the announcement, whose last field is already optional. |
+| How does the receiver use it? | It merges both sets, so every fetch sees an ordinary raw offer. Retention alone reads the unsaved part. | A second path for requests. |
+| What if the network stops saving? | The node calls its window unsaved once a challenge has failed and a further seal has passed, or an audit has found an epoch of it unsaved. | At the first failure: a stampede would then make every joiner await 32 raw epochs. |
+| When does a joiner use windows? | If most of its dialed holders offer the epoch, until 40% or fewer do. A stall returns it to droplets. | On any offer: liars, or the first few upgraded nodes, would be the only sources. |
+
+A peer's window proves nothing. It only withholds an offer from retention, which a peer can do anyway by announcing nothing.
+
+## Results
