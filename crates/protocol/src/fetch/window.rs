@@ -91,7 +91,7 @@ pub(super) struct LinkWindow {
     /// When the newest request was sent that has delivered a droplet's size.
     pub(super) last_delivered_request_s: f64,
     updated_at_s: f64,
-    /// The bytes received since `updated_at_s`.
+    /// The received bytes that no update has counted yet.
     new_bytes: f64,
     /// A moving average over one round.
     bytes_per_s: f64,
@@ -167,7 +167,10 @@ impl LinkWindow {
 
     pub(super) fn update(&mut self, sample: LinkSample) {
         let elapsed_s = sample.time_s - std::mem::replace(&mut self.updated_at_s, sample.time_s);
-        let new_bytes = std::mem::take(&mut self.new_bytes);
+        // A download limit lets idle connections overdraw it. Their bytes count when it has paid for them, or the burst
+        // would pass for the link's capacity, and the full link for one that has room for duplicates.
+        let new_bytes = self.new_bytes.min(self.limit_bytes_per_s * elapsed_s.max(f64::MIN_POSITIVE));
+        self.new_bytes -= new_bytes;
         let round_trip_s = sample.round_trip_s.max(MIN_ROUND_TRIP_S);
         let round_s = ROUND_TRIPS_PER_ROUND * round_trip_s;
         self.bytes_per_s = (self.bytes_per_s * round_s + new_bytes) / (round_s + elapsed_s);
@@ -218,5 +221,28 @@ impl Capacity {
         let factor = decay * growth.max(1.0).powi(GROWTH_EXPONENT);
         self.load_bytes = round.max_load_bytes.min(factor * self.load_bytes.max(MIN_ROUND_BYTES));
         self.bytes_per_s = self.bytes_per_s.max(bytes_per_s);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn burst_that_overdraws_the_download_limit_is_no_capacity() {
+        let limit_bytes_per_s = 12_500_000;
+        let mut window = LinkWindow::new(Duration::ZERO, 32 << 10, NonZeroU64::new(limit_bytes_per_s));
+        for step in 1..=500 {
+            let factor = if step <= 20 { 10 } else { 1 };
+            window.add_received_bytes(factor * limit_bytes_per_s / 100);
+            let time_s = f64::from(step) / 100.0;
+            window.update(LinkSample {
+                time_s,
+                load_bytes: 1e6,
+                round_trip_s: 0.001,
+                droplet_latency_s: 0.01,
+            });
+        }
+        assert!(!window.is_half_idle() && window.estimate_delay_s(limit_bytes_per_s as f64) > 0.99);
     }
 }
