@@ -1,6 +1,7 @@
-"""A node that a ledger feeds with blocks of 16 KiB, and a follower, write at most 3 times their bytes to the device.
+"""A follower writes at most 3 times the bytes of 16 KiB blocks to the device, and a node that a ledger feeds 4.5 times.
 
-Requires root and loop devices. Each block has its own POST and its own certificate.
+Requires root and loop devices. Each block has its own POST and its own certificate. journal/write-amplification.md
+says why a POST costs more.
 """
 
 from pathlib import Path
@@ -10,7 +11,8 @@ from harness import Chain, Node, Verdict, run_check, run_tool, use_tmpfs
 
 BODY_BYTES = 16 << 10
 BLOCK_COUNT = 512
-MAX_AMPLIFICATION = 3
+MAX_SOURCE_RATIO = 4.5
+MAX_FOLLOWER_RATIO = 3
 
 
 def check_written_bytes() -> Verdict:
@@ -31,7 +33,7 @@ def check_written_bytes() -> Verdict:
         for volume, counters in zip(volumes, initial_counters, strict=True):
             run_tool("sync", "-f", volume.mount_path)
             ratios.append(round((volume.read_counters() - counters).written_bytes / BLOCK_COUNT / BODY_BYTES, 2))
-        return Verdict(max(ratios) <= MAX_AMPLIFICATION, f"{ratios=}")
+        return Verdict(ratios[0] <= MAX_SOURCE_RATIO and ratios[1] <= MAX_FOLLOWER_RATIO, f"{ratios=}")
 
 
 if __name__ == "__main__":

@@ -53,3 +53,17 @@
 
 **Open.** A later run of `unacknowledged_send_buffers.py` beside other load took 45 MiB of socket buffers and 24 MiB of resident memory, with
 a limit of 64 MiB. Two further runs of that build took 28 and 30 MiB in total. The script is now an expected failure; no fix was tried.
+
+## Headroom
+
+The fix cost honest transfers twice. A buffer of 9/8 of the responses assumed that Linux advertises 8/9 of it; it advertises half before
+version 6.6, and later a share that depends on the packets. A follower at 200 ms needed 4.8 round trips for a block. And segments of 2 KiB
+multiplied the packets on loopback and jumbo links.
+
+A 24th of the memory beyond the first 128 MiB now pays for both. Half of it doubles the grants, first come first served, which is safe here
+because a socket without it has the old size. The follower needs 3.0 round trips (`receive_window_delays_blocks.py`). The other half stays with
+connections that have had a transfer, since only their senders have seen a window large enough to use large segments; the segment is a quarter
+of what each keeps. A node with a low limit has no headroom, and behaves as before.
+
+Automatic growth for peers that have delivered was rejected by argument: a peer can withhold one segment and fill its whole buffer out of order,
+without waking the node, so only the sum of the sizes bounds memory.
