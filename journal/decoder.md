@@ -89,3 +89,19 @@ every vector width.
 With AVX-512 the decoder is at about 72% of its hash alone. The loads and the transposition before each compression do not overlap the
 previous one, and a symbol's last pass is mostly empty. Verifying two symbols together would fill it, at the cost of a
 decoder that no longer judges one droplet at a time.
+
+## The kernel was removed
+
+The kernel, the XOR inside the hash and the slice in the same pass were measured together against the crate's `hazmat` interface, which hashes
+the aligned subtrees of a range after the whole XOR. `erasure-baselines workloads`, alternately on a loaded Zen 5 with AVX-512, GB/s with a slice:
+
+| Epoch | Kernel | Library |
+| --- | --- | --- |
+| 256 MiB of 2 MB blocks, the main job | 2.78, 2.62 | 2.79, 3.05 |
+| 256 MiB of 230 KB blocks | 2.73, 1.96 | 2.01, 1.69 |
+| 256 MiB of 2.4 KB blocks | 2.14, 1.78 | 0.76, 0.66 |
+| 32 MiB of 2 MB blocks | 2.10, 1.71 | 1.25, 1.34 |
+
+It gains nothing for the main job, as on Zen 3, so `experiments/blake3-kernel.patch` has it now. That removes 600 lines, an unsafe prefetch, and the
+use of an unstable interface that pinned the crate's version. The cost is 0.9 CPU s/GB for blocks of 2.4 KB, and 0.25 for small epochs. A
+chain of such blocks that certifies each one verifies 400,000 certificates for each GB, which cost far more.

@@ -69,11 +69,7 @@ impl SliceEncoder {
     }
 
     /// Returns the buffers into which the symbol `index` must be XORed before [`record_symbol`](Self::record_symbol).
-    pub(crate) fn list_accumulators(
-        &mut self,
-        index: SymbolIndex,
-        symbol_bytes: usize,
-    ) -> SmallVec<[&mut [u8]; 4]> {
+    fn list_accumulators(&mut self, index: SymbolIndex, symbol_bytes: usize) -> SmallVec<[&mut [u8]; 4]> {
         let Strategy::Streamed(accumulators) = &mut self.strategy else { return SmallVec::new() };
         let droplets = if self.graph.is_known(index) { &[] } else { self.graph.get_droplets_with(index) };
         let take_zeroed = || {
@@ -86,7 +82,7 @@ impl SliceEncoder {
             .collect()
     }
 
-    pub(crate) fn record_symbol(&mut self, symbol: &VerifiedSymbol) {
+    fn record_symbol(&mut self, symbol: &VerifiedSymbol) {
         self.graph.mark_known(symbol.get_index(), |_| {});
         if let Strategy::Bulk(symbols) = &mut self.strategy {
             symbols[usize::from(symbol.get_index())] = Some(symbol.clone());

@@ -9,7 +9,7 @@ use crate::epoch_headers::{EpochHeaders, HeaderReader};
 use crate::packing::BodyOffsets;
 use crate::xor::is_zero;
 use crate::{DropletGraph, SymbolIndex, SymbolVerifier, VerifiedSymbol};
-use cistern_ledger::{BlockId, BodyError, Genesis, Header, LazyBytes, Ledger, LocatedRange};
+use cistern_ledger::{BlockId, BodyError, Genesis, Header, Ledger};
 use std::borrow::Cow;
 use std::fmt;
 use std::ops::Range;
@@ -257,12 +257,8 @@ impl SymbolVerifier for EpochLayout {
         self.symbol_bytes
     }
 
-    fn verify_symbol(&self, index: SymbolIndex, mut bytes: &[u8]) -> bool {
-        bytes.len() == self.symbol_bytes && self.verify_lazy_symbol(index, &mut bytes)
-    }
-
-    fn verify_lazy_symbol(&self, index: SymbolIndex, bytes: &mut dyn LazyBytes) -> bool {
-        if index >= self.get_symbol_count() {
+    fn verify_symbol(&self, index: SymbolIndex, bytes: &[u8]) -> bool {
+        if index >= self.get_symbol_count() || bytes.len() != self.symbol_bytes {
             return false;
         }
         let blocks = self.body_offsets.list_blocks(self.get_extent(index));
@@ -271,12 +267,13 @@ impl SymbolVerifier for EpochLayout {
         let Ok(headers) = headers.map_err(|error| self.read_failure.set(error.to_string())) else {
             return false;
         };
-        let ranges = Vec::from_iter(headers.iter().map(|(block, header)| {
+        let mut padding_start = 0;
+        let is_valid = headers.iter().all(|(block, header)| {
             let Piece { body_range, data_range, proof_range, .. } = self.get_piece(*block, index);
-            LocatedRange { header, body_range, data_range, proof_range }
-        }));
-        let padding_start = ranges.last().map_or(0, |range| range.proof_range.end);
-        self.ledger.verify_ranges(&ranges, bytes).is_ok() && is_zero(&bytes.get_all()[padding_start..])
+            padding_start = proof_range.end;
+            self.ledger.verify_range(header, body_range, &bytes[data_range], &bytes[proof_range]).is_ok()
+        });
+        is_valid && is_zero(&bytes[padding_start..])
     }
 }
 

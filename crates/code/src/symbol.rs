@@ -1,7 +1,6 @@
 //! Symbols that passed verification against the headers.
 
 use crate::{Buffer, SymbolIndex};
-use cistern_ledger::LazyBytes;
 use std::ops::Deref;
 use std::sync::Arc;
 
@@ -13,11 +12,6 @@ pub trait SymbolVerifier: Send + Sync {
 
     /// Returns whether `bytes` is the symbol `index`.
     fn verify_symbol(&self, index: SymbolIndex, bytes: &[u8]) -> bool;
-
-    /// Like [`verify_symbol`](Self::verify_symbol), for `bytes` of the symbol size that are computed on demand.
-    fn verify_lazy_symbol(&self, index: SymbolIndex, bytes: &mut dyn LazyBytes) -> bool {
-        self.verify_symbol(index, bytes.get_all())
-    }
 }
 
 /// A symbol accepted by a [`SymbolVerifier`] or built from verified bodies. Clones share the bytes.

@@ -3,8 +3,7 @@
 use std::ops::Range;
 
 use crate::{
-    Certificate, ChainCursor, ChainVerifier, Header, Ledger, LocatedRange, Parsed, Record, RecordPrefix,
-    ValidatorState,
+    Certificate, ChainCursor, ChainVerifier, Header, Ledger, Parsed, Record, RecordPrefix, ValidatorState,
 };
 
 /// Each byte of an input is changed in these ways, one at a time.
@@ -231,23 +230,18 @@ fn check_ranges(ledger: &dyn Ledger, header: &Header, body: &[u8]) -> Result<(),
             proof.len() as u64 == ledger.get_proof_length(header.body_length, range.clone()),
             "get_proof_length differs from the proof of bytes {range:?}"
         );
-        // Returns how many of `verify_range` and `verify_ranges` accept the input.
-        let count_acceptances = |data: &[u8], proof: &[u8]| {
-            let (data_range, proof_range) = (0..data.len(), data.len()..data.len() + proof.len());
-            let located = LocatedRange { header, body_range: range.clone(), data_range, proof_range };
-            usize::from(ledger.verify_range(header, range.clone(), data, proof).is_ok())
-                + usize::from(ledger.verify_ranges(&[located], &mut &[data, proof].concat()[..]).is_ok())
-        };
+        let is_accepted =
+            |data: &[u8], proof: &[u8]| ledger.verify_range(header, range.clone(), data, proof).is_ok();
         let data = &body[range.start as usize..range.end as usize];
-        require!(count_acceptances(data, &proof) == 2, "the proof of bytes {range:?} is refused");
+        require!(is_accepted(data, &proof), "the proof of bytes {range:?} is refused");
         let flip_ends = |bytes: &[u8]| {
             let indices = bytes.len().checked_sub(1).map(|last_index| [0, last_index]);
             let changes = indices.into_iter().flatten().map(|index| flip_bits(bytes, index, 1));
             Vec::from_iter(changes.chain([[bytes, &[0]].concat()]))
         };
         require!(
-            flip_ends(data).iter().all(|data| count_acceptances(data, &proof) == 0)
-                && flip_ends(&proof).iter().all(|proof| count_acceptances(data, proof) == 0),
+            flip_ends(data).iter().all(|data| !is_accepted(data, &proof))
+                && flip_ends(&proof).iter().all(|proof| !is_accepted(data, proof)),
             "bytes {range:?} are accepted with changed data or a changed proof"
         );
     }

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlockId, BodyError, Certificate, ChainId, Declarations, FormatError, Header, LazyBytes, LocatedRange,
-    Parsed, QuorumError, RecordPrefix,
+    BlockId, BodyError, Certificate, ChainId, Declarations, FormatError, Header, Parsed, QuorumError,
+    RecordPrefix,
 };
 
 /// A ledger's encoding of the validators in force at some height. It is empty if they never change.
@@ -172,15 +172,6 @@ pub trait Ledger: Debug + Send + Sync {
         check_range(header, &range, None)?;
         BodyError::check_length(header.height, proof.len(), 0)?;
         self.verify_body(header, data)
-    }
-
-    /// Like [`verify_range`](Self::verify_range) for each of `ranges`, whose data lies in `bytes` in ascending
-    /// order. Overriding it only gains speed: a ledger can hash several ranges at once.
-    fn verify_ranges(&self, ranges: &[LocatedRange], bytes: &mut dyn LazyBytes) -> Result<(), BodyError> {
-        let bytes = bytes.get_all();
-        ranges.iter().cloned().try_for_each(|LocatedRange { header, body_range, data_range, proof_range }| {
-            self.verify_range(header, body_range, &bytes[data_range], &bytes[proof_range])
-        })
     }
 
     /// Returns the index of the validator with `public_key` in `validators`.

@@ -17,7 +17,6 @@ mod pin_link;
 mod proof;
 mod public_key;
 mod quorum;
-mod ranges;
 pub mod reference;
 pub mod rotating;
 pub mod standard;
@@ -37,6 +36,5 @@ pub use ledger::{
 pub use pin_link::{MAX_PIN_LINK_HEADER_COUNT, encode_pin_link_start, get_pin_link_heights};
 pub use proof::{ProofError, encode_proof_prefix, encode_proof_start, verify_proof};
 pub use quorum::{ValidatorKey, ValidatorSetError};
-pub use ranges::{LazyBytes, LocatedRange, prefetch_bytes};
 pub use stream::{Parsed, RecordParser, RecordPrefix, parse_record, write_record};
 pub use test_chain::ChainParameters;

@@ -14,8 +14,7 @@ use bytes::Bytes;
 
 use crate::{
     BlockId, BodyError, Certificate, ChainId, Declarations, FormatError, GenesisError, GenesisFile, Header,
-    LazyBytes, Ledger, LocatedRange, Parsed, QuorumError, RecordPrefix, Validator, ValidatorSignature,
-    ValidatorState,
+    Ledger, Parsed, QuorumError, RecordPrefix, Validator, ValidatorSignature, ValidatorState,
     quorum::{self, KEY_BYTES, ValidatorSetParser},
     reference::{self, COMPACT_BYTES, HEADER_BYTES, ReferenceLedger},
 };
@@ -186,10 +185,6 @@ impl Ledger for StandardLedger {
         proof: &[u8],
     ) -> Result<(), BodyError> {
         self.base.verify_range(header, range, data, proof)
-    }
-
-    fn verify_ranges(&self, ranges: &[LocatedRange], bytes: &mut dyn LazyBytes) -> Result<(), BodyError> {
-        self.base.verify_ranges(ranges, bytes)
     }
 
     fn find_validator(&self, validators: &ValidatorState, public_key: &[u8]) -> Option<u16> {

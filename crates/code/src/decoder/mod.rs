@@ -1,17 +1,14 @@
 //! The verified peeling decoder of one epoch.
 
-mod reduction;
 mod spill;
 mod stall;
 
 use crate::solve::Search;
-use crate::xor::{GROUP_SIZE, is_zero, xor_into};
+use crate::xor::{GROUP_SIZE, is_zero, write_xor, xor_into};
 use crate::{
     Buffer, BufferPool, DecodeEvent, DropletGraph, DropletId, DropletIndex, PeelGraph, SliceEncoder,
     SourceId, SymbolIndex, SymbolVerifier, VerifiedSymbol,
 };
-use cistern_ledger::LazyBytes;
-use reduction::Reduction;
 use smallvec::SmallVec;
 use spill::Payload;
 pub use spill::{KnownSymbol, SpillStorage, SpilledPayload};
@@ -143,7 +140,7 @@ impl Decoder {
     }
 
     /// Like [`add_droplet`](Self::add_droplet) for a copy of `payload`. If the droplet resolves a
-    /// symbol, the copy is made in the same pass as the XOR and the hash.
+    /// symbol, the copy is made in the same pass as the XOR.
     pub fn add_droplet_copy(&mut self, id: DropletId, source: SourceId, payload: &[u8]) -> Vec<DecodeEvent> {
         let neighbors = self.graph.get_neighbors(id);
         let mut unknown = neighbors.iter().filter(|&&symbol| !self.peel_graph.is_known(symbol));
@@ -245,33 +242,26 @@ impl Decoder {
         Ok(())
     }
 
-    /// Reduces `droplet` to the symbol `index`, verifies it and adds it to the encoder, all in one pass.
+    /// Reduces `droplet` to the symbol `index`, and verifies it.
     fn resolve_symbol(
-        &mut self,
+        &self,
         index: SymbolIndex,
         droplet: PendingDroplet,
         original: Option<&[u8]>,
     ) -> Option<VerifiedSymbol> {
         let PendingDroplet { mut payload, neighbors, .. } = droplet;
-        let sources: SmallVec<[&[u8]; GROUP_SIZE]> = neighbors
+        let mut sources: SmallVec<[&[u8]; GROUP_SIZE]> = neighbors
             .iter()
             .filter_map(|&neighbor| Some(&self.symbols[usize::from(neighbor)].as_ref()?.get_resident()?[..]))
             .collect();
-        let mut accumulators = (self.encoder.as_mut())
-            .map_or_else(SmallVec::new, |encoder| encoder.list_accumulators(index, payload.len()));
-        let mut reduction = Reduction::new(&mut payload, original, &sources, &mut accumulators);
-        if !self.verifier.verify_lazy_symbol(index, &mut reduction) {
-            reduction.revert_accumulators();
-            return None;
+        match original {
+            Some(original) => {
+                sources.push(original);
+                write_xor(&mut payload, &sources);
+            }
+            None => xor_into(&mut payload, &sources),
         }
-        // A verifier need not read every byte.
-        reduction.get_all();
-        drop(accumulators);
-        let symbol = VerifiedSymbol::new(index, payload);
-        if let Some(encoder) = &mut self.encoder {
-            encoder.record_symbol(&symbol);
-        }
-        Some(symbol)
+        VerifiedSymbol::verify(&*self.verifier, index, payload).ok()
     }
 
     fn reject_droplet(&mut self, droplet: DropletId, source: SourceId) -> DecodeEvent {

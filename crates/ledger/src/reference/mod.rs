@@ -7,7 +7,6 @@
 //! ```
 
 mod builder;
-mod node_hasher;
 mod range_proof;
 
 use std::ops::Range;
@@ -16,11 +15,10 @@ pub use builder::ChainBuilder;
 use bytes::Buf;
 use smallvec::SmallVec;
 
-use self::{node_hasher::hash_nodes, range_proof::Span};
 use crate::{
     BlockId, BodyError, Certificate, ChainId, CompactHeader, Declarations, FormatError, GenesisError,
-    GenesisFile, Header, LazyBytes, Ledger, LocatedRange, Parsed, QuorumError, RecordPrefix, Validator,
-    ValidatorSignature, ValidatorState,
+    GenesisFile, Header, Ledger, Parsed, QuorumError, RecordPrefix, Validator, ValidatorSignature,
+    ValidatorState,
     ledger::check_range,
     quorum::{self, ValidatorSet},
 };
@@ -111,19 +109,6 @@ fn check_body_hash(header: &Header, body_hash: [u8; 32]) -> Result<(), BodyError
 }
 
 /// Returns the chunks of `range`, if it is provable and the lengths of its data and its proof match.
-fn check_range_lengths(
-    header: &Header,
-    range: &Range<u64>,
-    data_length: usize,
-    proof_length: usize,
-) -> Result<Span, BodyError> {
-    check_range(header, range, Some(range_proof::CHUNK_BYTES))?;
-    BodyError::check_length(header.height, data_length, range.end - range.start)?;
-    let expected_proof_length = range_proof::get_proof_length(header.body_length, range);
-    BodyError::check_length(header.height, proof_length, expected_proof_length)?;
-    Ok(Span::new(header.body_length, range))
-}
-
 impl Ledger for ReferenceLedger {
     fn get_chain_id(&self) -> ChainId {
         self.chain_id
@@ -213,27 +198,14 @@ impl Ledger for ReferenceLedger {
         &self,
         header: &Header,
         range: Range<u64>,
-        mut data: &[u8],
+        data: &[u8],
         proof: &[u8],
     ) -> Result<(), BodyError> {
-        let span = check_range_lengths(header, &range, data.len(), proof.len())?;
-        let chunks: Vec<_> = span.list_chunks(0..data.len()).collect();
-        let roots = range_proof::compute_roots([(span, proof)].into_iter(), hash_nodes(&chunks, &mut data));
-        check_body_hash(header, roots[0])
-    }
-
-    fn verify_ranges(&self, ranges: &[LocatedRange], bytes: &mut dyn LazyBytes) -> Result<(), BodyError> {
-        let (mut spans, mut chunks) = (Vec::with_capacity(ranges.len()), Vec::new());
-        for LocatedRange { header, body_range, data_range, proof_range } in ranges {
-            let span = check_range_lengths(header, body_range, data_range.len(), proof_range.len())?;
-            chunks.extend(span.list_chunks(data_range.clone()));
-            spans.push(span);
-        }
-        let values = hash_nodes(&chunks, bytes);
-        let bytes = bytes.get_all();
-        let proofs = ranges.iter().map(|range| &bytes[range.proof_range.clone()]);
-        let roots = range_proof::compute_roots(spans.into_iter().zip(proofs), values);
-        ranges.iter().zip(roots).try_for_each(|(range, root)| check_body_hash(range.header, root))
+        check_range(header, &range, self.get_split_alignment())?;
+        BodyError::check_length(header.height, data.len(), range.end - range.start)?;
+        let expected_proof_length = range_proof::get_proof_length(header.body_length, &range);
+        BodyError::check_length(header.height, proof.len(), expected_proof_length)?;
+        check_body_hash(header, range_proof::compute_root(header.body_length, &range, data, proof))
     }
 
     fn find_validator(&self, _validators: &ValidatorState, public_key: &[u8]) -> Option<u16> {

@@ -3,60 +3,15 @@
 //! A proof is the chaining values of the maximal subtrees outside the range, from left to right. The
 //! body length, which the header states, fixes the shape of the tree, so a proof needs no structure.
 //!
-//! The tree is computed level by level, which keeps the SIMD lanes full: nodes `2i` and `2i + 1` have the
-//! parent `i`, and a last node without a sibling moves up unchanged.
-//!
-//! All functions require provable ranges, and data and proofs of the matching lengths.
+//! A node of the tree is named by the bytes below it. All functions require provable ranges, and data and proofs of the
+//! matching lengths.
 
-use std::{collections::VecDeque, ops::Range};
+use std::{collections::VecDeque, ops::Range, slice};
 
-use blake3::{CHUNK_LEN, OUT_LEN, hazmat::ChainingValue};
-
-use super::node_hasher::{Node, hash_nodes};
+use blake3::hazmat::{self, ChainingValue, HasherExt, Mode};
+use blake3::{CHUNK_LEN, OUT_LEN};
 
 pub(super) const CHUNK_BYTES: u64 = CHUNK_LEN as u64;
-
-/// The nodes on one level of a body's tree that contain part of a range.
-#[derive(Clone, Copy)]
-pub(super) struct Span {
-    start: usize,
-    end: usize,
-    /// The number of nodes on the level.
-    level_width: usize,
-}
-
-impl Span {
-    /// Returns the chunks of `range`. An empty body has one chunk.
-    pub(super) fn new(body_length: u64, range: &Range<u64>) -> Self {
-        let count_chunks = |byte_count: u64| byte_count.div_ceil(CHUNK_BYTES).max(1) as usize;
-        let start = (range.start / CHUNK_BYTES) as usize;
-        Self { start, end: count_chunks(range.end), level_width: count_chunks(body_length) }
-    }
-
-    /// Returns the span's chunks, given the position of the range's bytes in a buffer.
-    pub(super) fn list_chunks(self, data_range: Range<usize>) -> impl Iterator<Item = Node> {
-        (self.start..self.end).map(move |index| {
-            let offset = data_range.start + (index - self.start) * CHUNK_LEN;
-            Node::new_chunk(offset, CHUNK_LEN.min(data_range.end - offset), index as u32, self.is_root())
-        })
-    }
-
-    fn is_root(self) -> bool {
-        self.level_width == 1
-    }
-
-    fn has_left_sibling(self) -> bool {
-        self.start % 2 == 1
-    }
-
-    fn has_right_sibling(self) -> bool {
-        self.end % 2 == 1 && self.end < self.level_width
-    }
-
-    fn get_parents(self) -> Self {
-        Self { start: self.start / 2, end: self.end.div_ceil(2), level_width: self.level_width.div_ceil(2) }
-    }
-}
 
 /// Counts the siblings on the paths from the root to the first and the last chunk of `range`.
 pub(super) fn get_proof_length(body_length: u64, range: &Range<u64>) -> u64 {
@@ -71,88 +26,94 @@ pub(super) fn get_proof_length(body_length: u64, range: &Range<u64>) -> u64 {
     u64::from(left_count + right_count) * OUT_LEN as u64
 }
 
-/// A range whose chunks are being merged into its body's hash.
-struct Fold<'a> {
-    range_index: usize,
-    span: Span,
-    /// The proof's unused siblings on each side.
-    left_siblings: &'a [ChainingValue],
-    right_siblings: &'a [ChainingValue],
-    /// The span's last node, if it moved up unchanged.
-    unpaired: Option<ChainingValue>,
-}
-
-/// Returns the body hash that each of `ranges`, a span of chunks with its proof, implies. `values` holds the
-/// chaining values of all those chunks, in order.
-pub(super) fn compute_roots<'a>(
-    ranges: impl Iterator<Item = (Span, &'a [u8])>,
-    mut values: Vec<ChainingValue>,
-) -> Vec<ChainingValue> {
-    let start_fold = |(range_index, (span, proof)): (usize, (Span, &'a [u8]))| {
-        let (left_siblings, right_siblings) = proof.as_chunks().0.split_at(span.start.count_ones() as usize);
-        Fold { range_index, span, left_siblings, right_siblings, unpaired: None }
-    };
-    let mut folds: Vec<Fold> = ranges.enumerate().map(start_fold).collect();
-    let mut roots = vec![[0; OUT_LEN]; folds.len()];
-    let (mut children, mut parents) =
-        (Vec::with_capacity(values.len() + 2), Vec::with_capacity(values.len()));
-    while !folds.is_empty() {
-        let mut unread_values = &values[..];
-        folds.retain_mut(|fold| {
-            let span = fold.span;
-            let value_count = span.end - span.start - usize::from(fold.unpaired.is_some());
-            let span_values = unread_values.split_off(..value_count).expect("each node has a value");
-            if span.is_root() {
-                roots[fold.range_index] = span_values[0];
-                return false;
-            }
-            let first_child = children.len();
-            if span.has_left_sibling() {
-                children.extend(fold.left_siblings.split_off_last());
-            }
-            children.extend_from_slice(span_values);
-            children.extend(fold.unpaired);
-            if span.has_right_sibling() {
-                children.extend(fold.right_siblings.split_off_first());
-            }
-            fold.unpaired = if children.len() % 2 == 1 { children.pop() } else { None };
-            fold.span = span.get_parents();
-            parents.extend(list_parents(first_child..children.len(), fold.span.is_root()));
-            true
-        });
-        values = hash_nodes(&parents, &mut children.as_flattened());
-        children.clear();
-        parents.clear();
+/// Returns the hash that `data`, which is `range` of a body of `body_length` bytes, and its `proof` imply.
+pub(super) fn compute_root(body_length: u64, range: &Range<u64>, data: &[u8], proof: &[u8]) -> ChainingValue {
+    if *range == (0..body_length) {
+        return blake3::hash(data).into();
     }
-    roots
+    let [left, right] = fold_children(&(0..body_length), range, data, &mut proof.as_chunks().0.iter());
+    hazmat::merge_subtrees_root(&left, &right, Mode::Hash).into()
 }
 
-/// Returns the parent of each whole pair of `children`, which are indices in an array of chaining values.
-fn list_parents(children: Range<usize>, is_root: bool) -> impl Iterator<Item = Node> {
-    (0..children.len() / 2).map(move |pair| Node::new_parent((children.start + 2 * pair) * OUT_LEN, is_root))
+/// Returns the values of the children of `node`, which lies partly in `range`.
+fn fold_children(
+    node: &Range<u64>,
+    range: &Range<u64>,
+    data: &[u8],
+    proof: &mut slice::Iter<ChainingValue>,
+) -> [ChainingValue; 2] {
+    split_node(node).map(|child| {
+        if !overlaps(range, &child) {
+            *proof.next().expect("the proof has a value for each maximal subtree outside the range")
+        } else if contains(range, &child) {
+            hash_subtree(&child, data, range.start)
+        } else {
+            let [left, right] = fold_children(&child, range, data, proof);
+            hazmat::merge_subtrees_non_root(&left, &right, Mode::Hash)
+        }
+    })
 }
 
 /// Returns the hash of `body` and the proof of each of `ranges`. Each byte is hashed once.
-pub(super) fn prove_ranges(mut body: &[u8], ranges: &[Range<u64>]) -> (ChainingValue, Vec<Vec<u8>>) {
-    let body_length = body.len() as u64;
-    let chunks: Vec<Node> = Span::new(body_length, &(0..body_length)).list_chunks(0..body.len()).collect();
-    let mut level = hash_nodes(&chunks, &mut body);
-    let mut spans: Vec<Span> = ranges.iter().map(|range| Span::new(body_length, range)).collect();
-    let mut proofs = vec![VecDeque::new(); ranges.len()];
-    while level.len() > 1 {
-        for (span, proof) in spans.iter_mut().zip(&mut proofs) {
-            if span.has_left_sibling() {
-                proof.push_front(level[span.start - 1]);
+pub(super) fn prove_ranges(body: &[u8], ranges: &[Range<u64>]) -> (ChainingValue, Vec<Vec<u8>>) {
+    let root = 0..body.len() as u64;
+    let mut prover = Prover { body, ranges, proofs: vec![VecDeque::new(); ranges.len()] };
+    let indices = Vec::from_iter((0..ranges.len()).filter(|&index| ranges[index] != root));
+    let hash = if indices.is_empty() {
+        blake3::hash(body)
+    } else {
+        let [left, right] = prover.prove_children(&root, &indices);
+        hazmat::merge_subtrees_root(&left, &right, Mode::Hash)
+    };
+    (hash.into(), prover.proofs.into_iter().map(|proof| Vec::from(proof).into_flattened()).collect())
+}
+
+struct Prover<'a> {
+    body: &'a [u8],
+    ranges: &'a [Range<u64>],
+    proofs: Vec<VecDeque<ChainingValue>>,
+}
+
+impl Prover<'_> {
+    /// Returns the values of the children of `node`, which lies partly in each of the ranges `indices`, and extends their proofs.
+    fn prove_children(&mut self, node: &Range<u64>, indices: &[usize]) -> [ChainingValue; 2] {
+        let (children, ranges) = (split_node(node), self.ranges);
+        let values = children.each_ref().map(|child| {
+            let is_partial =
+                |&index: &usize| overlaps(&ranges[index], child) && !contains(&ranges[index], child);
+            let indices = Vec::from_iter(indices.iter().copied().filter(is_partial));
+            if indices.is_empty() {
+                return hash_subtree(child, self.body, 0);
             }
-            if span.has_right_sibling() {
-                proof.push_back(level[span.end]);
+            let [left, right] = self.prove_children(child, &indices);
+            hazmat::merge_subtrees_non_root(&left, &right, Mode::Hash)
+        });
+        for &index in indices {
+            if !overlaps(&ranges[index], &children[0]) {
+                self.proofs[index].push_front(values[0]);
+            } else if !overlaps(&ranges[index], &children[1]) {
+                self.proofs[index].push_back(values[1]);
             }
-            *span = span.get_parents();
         }
-        let parents: Vec<Node> = list_parents(0..level.len(), level.len() == 2).collect();
-        let mut next_level = hash_nodes(&parents, &mut level.as_flattened());
-        next_level.extend_from_slice(level.as_chunks::<2>().1);
-        level = next_level;
+        values
     }
-    (level[0], proofs.into_iter().map(|proof| Vec::from(proof).into_flattened()).collect())
+}
+
+fn split_node(node: &Range<u64>) -> [Range<u64>; 2] {
+    let middle = node.start + hazmat::left_subtree_len(node.end - node.start);
+    [node.start..middle, middle..node.end]
+}
+
+/// `data` starts at `data_offset` of the body. `node` is not the root.
+fn hash_subtree(node: &Range<u64>, data: &[u8], data_offset: u64) -> ChainingValue {
+    let bytes = &data[(node.start - data_offset) as usize..(node.end - data_offset) as usize];
+    blake3::Hasher::new().set_input_offset(node.start).update(bytes).finalize_non_root()
+}
+
+fn overlaps(range: &Range<u64>, node: &Range<u64>) -> bool {
+    range.start < node.end && node.start < range.end
+}
+
+fn contains(range: &Range<u64>, node: &Range<u64>) -> bool {
+    range.start <= node.start && node.end <= range.end
 }
