@@ -9,9 +9,9 @@ use cistern_ledger::{
     has_unscheduled_certificate,
 };
 
-use super::SubmitError;
+use super::{MAX_RETAINED_BYTES, SubmitError};
 
-/// A group ends at the first certificate after this many bytes of headers and certificates.
+/// A group ends at the first certificate after this many bytes of headers and certificates, at the latest.
 const GROUP_PREFIX_BYTES: usize = 1 << 20;
 
 /// A record whose body is still in the input.
@@ -57,7 +57,7 @@ impl<'a, Source: Read + Seek> RecordInput<'a, Source> {
 
     /// Reads the next group. Consecutive heights and certified checkpoints bound its size on any input.
     pub(super) fn read_group(&mut self) -> Result<Vec<LocatedRecord>, SubmitError> {
-        let (mut records, mut prefix_bytes) = (Vec::<LocatedRecord>::new(), 0);
+        let (mut records, mut prefix_bytes, mut body_bytes) = (Vec::<LocatedRecord>::new(), 0, 0);
         while self.has_records() {
             let record = self.locate_record()?;
             let (height, is_certified) = (record.prefix.header.height, record.prefix.certificate.is_some());
@@ -75,8 +75,10 @@ impl<'a, Source: Read + Seek> RecordInput<'a, Source> {
             self.has_uncertified_record |= !is_certified;
             self.unscheduled_count += u64::from(has_unscheduled_certificate(self.ledger, &record.prefix));
             prefix_bytes += record.prefix.byte_count;
+            body_bytes += record.prefix.header.body_length;
             records.push(record);
-            if is_certified && prefix_bytes >= GROUP_PREFIX_BYTES {
+            // Bodies that do not stay in memory are read and hashed twice.
+            if is_certified && (prefix_bytes >= GROUP_PREFIX_BYTES || body_bytes >= MAX_RETAINED_BYTES / 2) {
                 break;
             }
         }
