@@ -8,8 +8,9 @@ use rangemap::{RangeMap, RangeSet};
 
 use super::Superblock;
 
-/// With eight sets and one map of this many ranges, a record has under 200 KiB.
+/// With seven sets and one map of this many ranges, and the unknown heights, a record has under 200 KiB.
 const MAX_RANGE_COUNT: usize = 1024;
+const MAX_UNKNOWN_RANGE_COUNT: usize = 64;
 
 impl Superblock {
     pub(super) fn to_bounded(&self) -> Self {
@@ -17,9 +18,9 @@ impl Superblock {
         bounded.verified_epochs = remove_shortest_ranges(&self.verified_epochs);
         bounded.saved_epochs = remove_shortest_ranges(&self.saved_epochs);
         bounded.verified_intervals = remove_shortest_ranges(&self.verified_intervals);
-        bounded.suspect_epochs = fill_shortest_gaps(&self.suspect_epochs);
-        bounded.unknown_heights = fill_shortest_gaps(&self.unknown_heights);
-        bounded.required.raw_heights = fill_shortest_gaps(&required.raw_heights);
+        bounded.suspect_epochs = fill_shortest_gaps(&self.suspect_epochs, MAX_RANGE_COUNT);
+        bounded.unknown_heights = fill_shortest_gaps(&self.unknown_heights, MAX_UNKNOWN_RANGE_COUNT);
+        bounded.required.raw_heights = fill_shortest_gaps(&required.raw_heights, MAX_RANGE_COUNT);
         bounded.required.certificate_heights = merge_masks(&required.certificate_heights);
         // The summaries list these intervals too, and any peer supplies a manifest.
         bounded.required.certificate_intervals = remove_shortest_ranges(&required.certificate_intervals);
@@ -38,10 +39,10 @@ fn remove_shortest_ranges(set: &RangeSet<u64>) -> RangeSet<u64> {
     select_longest_ranges(set.iter().cloned(), MAX_RANGE_COUNT)
 }
 
-fn fill_shortest_gaps(set: &RangeSet<u64>) -> RangeSet<u64> {
+fn fill_shortest_gaps(set: &RangeSet<u64>, range_count: usize) -> RangeSet<u64> {
     let Some((first, last)) = set.first().zip(set.last()) else { return RangeSet::new() };
     let span = first.start..last.end;
-    select_longest_ranges(set.gaps(&span), MAX_RANGE_COUNT - 1).gaps(&span).collect()
+    select_longest_ranges(set.gaps(&span), range_count - 1).gaps(&span).collect()
 }
 
 fn merge_masks(masks: &RangeMap<u64, HeightMask>) -> RangeMap<u64, HeightMask> {
