@@ -157,8 +157,8 @@ impl GenesisFile {
         struct Selection {
             ledger: String,
         }
-        let is_selected =
-            toml::from_str(text).is_ok_and(|selection: Selection| selection.ledger == LEDGER_NAME);
+        let is_selected = toml::from_str(text)
+            .is_ok_and(|selection: Selection| selection.ledger.eq_ignore_ascii_case(LEDGER_NAME));
         is_selected.then(|| toml::from_str(text)).transpose().map_err(|error| GenesisError(error.to_string()))
     }
 

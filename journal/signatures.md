@@ -1,0 +1,35 @@
+# Verifying certificates
+
+## Problem
+
+With 101 signatures a block, a certificate took 4 ms of CPU time, and a rebuild verified each bundle on one thread. The goal was 2 ms
+with the same verdicts. Nodes ban the sender of an invalid certificate, so one signature on which releases disagree would split a network.
+
+## Options
+
+Milliseconds for 101 signatures: the least and the median of 300 certificates, over several alternating series. One core of a shared
+EPYC at a load average of 50 to 90, release profile. `cargo bench -p cistern-ledger -- 101_signatures` times the chosen code.
+
+| Option | Least | Median |
+| --- | --- | --- |
+| `ed25519-dalek`'s `verify` | 3.0 to 3.6 | 3.1 to 4.5 |
+| Its `verify_batch`, which has other verdicts | 1.3 to 1.5 | 1.4 to 2.0 |
+| Tables, each entry read when it is added | 2.5 to 2.7 | 4.7 to 5.0 |
+| Tables, with x86 prefetch instructions | 1.6 to 1.7 | 1.7 to 2.4 |
+| **Tables, with 32 entries copied before they are added** | 1.6 to 1.8 | 1.7 to 2.3 |
+| The 9,700 point additions alone | 1.3 | 1.3 to 2.1 |
+
+A batch accepts a signature whose signer added a point of small order to `R`. Excluding those takes a subgroup check for each `R`, which
+costs more than the batch saves. The tables compute the same point as `verify`, and compare the same bytes. A property test covers keys
+and signatures with each torsion component.
+
+The first version of the tables gained nothing in a whole import: 5.3 to 9.9 CPU s for 2,000 certificates, against 7.9 to 8.5. The guess
+that additions would decide was wrong. The tables of 101 keys take 4 MB, and each addition waited for its own cache miss.
+
+A key gets its table after 16 signatures, and a process has at most 192, which is 8 MB with that of the base point. What remains is the
+additions. Affine table entries would save 2 of their 9 field multiplications, but the library does not export them.
+
+## Threads
+
+`Store::verify_certificates` uses the rayon pool from 16 KiB of certificates on. Splitting each certificate instead would also speed up
+header sync and POST, but would wake the pool at each new block on every node.
