@@ -13,7 +13,7 @@ pub(crate) fn set_offset(genesis: &Genesis) {
     OFFSET.store(genesis.ledger.get_first_height(), Ordering::Relaxed);
 }
 
-fn get_offset() -> HeightOffset {
+pub(crate) fn get_offset() -> HeightOffset {
     HeightOffset(OFFSET.load(Ordering::Relaxed))
 }
 

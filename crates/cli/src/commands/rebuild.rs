@@ -259,8 +259,10 @@ impl Monitor {
         }
         if status.header_height < self.min_height {
             causes.push(format!(
-                "--from-height is above the tip, height {}",
-                format_height(status.header_height)
+                "--from-height is above the tip, {}",
+                format_height(
+                    status.header_height.map(|height| crate::heights::get_offset().to_chain_height(height))
+                )
             ));
         }
         if status.is_output_blocked {
