@@ -364,6 +364,13 @@ impl Peering {
                 .map(|(id, _)| id);
             let Some(existing) = existing.and_then(|id| self.connections.get_mut(id)) else { return true };
             existing.is_dialable |= existing.info.subnet == Subnet::from_ip(address.ip());
+            // The hello of a visit has no record.
+            if existing.record.is_none() {
+                let entry = self.book.get(address).filter(|entry| entry.is_authentic);
+                let record = entry.and_then(|entry| entry.record.as_deref());
+                existing.record =
+                    record.filter(|record| record.key == key && record.address == address).cloned();
+            }
             self.book.insert_confirmed(address, existing.record.as_ref(), Source::Reached);
             let is_alias = existing.get_listen_address() != Some(address);
             redial_delay = if is_alias { ALIAS_REDIAL_DELAY } else { Duration::ZERO };
