@@ -27,7 +27,7 @@ const MAX_CHALLENGE_COUNT: usize = MAX_OUTSTANDING_REQUESTS as usize;
 /// How long samples wait for those of slower holders. Each check reads the whole raw epoch.
 const SAMPLE_BATCH_DELAY: Duration = Duration::from_secs(2);
 /// A decoded epoch is stored raw if no further slice is claimed or verified for this long plus this many typical
-/// latencies of a droplet.
+/// latencies of a droplet, unless the peers are loaded.
 const DECODED_STALL_TIMEOUT: Duration = Duration::from_secs(4);
 const DECODED_STALL_LATENCY_COUNT: f64 = 8.0;
 
@@ -170,7 +170,8 @@ impl Saver {
         let stall_timeout =
             DECODED_STALL_TIMEOUT + Duration::from_secs_f64(DECODED_STALL_LATENCY_COUNT * latency_s);
         let is_stalled = now > decoded.progress_at + stall_timeout && !self.running_epochs.contains(&epoch);
-        (is_stalled || now > decoded.started_at + CHALLENGE_TIMEOUT).then_some(epoch)
+        (is_stalled && !fetcher.peers.are_loaded() || now > decoded.started_at + CHALLENGE_TIMEOUT)
+            .then_some(epoch)
     }
 
     pub(crate) fn handle_response(

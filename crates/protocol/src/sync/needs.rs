@@ -27,6 +27,8 @@ const PREFERRED_DROPLET_PERCENT: u64 = 150;
 const CODED_STALL_TIME: Duration = Duration::from_secs(2);
 /// The same where enough droplets are offered. Bodies must be requested before the block counts as unavailable.
 const SUPPLIED_STALL_TIME: Duration = UNAVAILABLE_DELAY.saturating_sub(Duration::from_secs(1));
+/// The same while history fills the uplinks of the peers.
+const LOADED_STALL_TIME: Duration = Duration::from_secs(30);
 /// A raw fetch has stalled if it gains no body in this time plus this many typical latencies.
 const RAW_STALL_TIME: Duration = Duration::from_secs(5);
 const RAW_STALL_LATENCY_COUNT: f64 = 8.0;
@@ -113,6 +115,7 @@ impl Needs {
         (self.coded_epochs, self.raw_epochs, self.reads.ranges) = (Vec::new(), Vec::new(), read_ranges);
         self.reserve_blocked_epochs.clear();
         self.raw_epochs.extend(self.window.epochs.iter().cloned().flatten());
+        let are_peers_loaded = !whole_epochs.is_empty() && fetcher.peers.are_loaded();
         for epoch in whole_epochs.into_iter().filter(|epoch| !self.window.epochs.contains(epoch)) {
             // Such bodies would be pruned on arrival, and fetched again.
             let local = &node.local;
@@ -137,6 +140,11 @@ impl Needs {
             {
                 self.reserve_blocked_epochs.push(epoch);
             }
+            // Loaded holders explain a slow peel.
+            let is_queued = are_peers_loaded
+                && !is_retained(epoch)
+                && !local.lacks_only_new_bodies(epoch)
+                && rebuild.get_stall_time(node.get_time(), epoch).is_none_or(|time| time < LOADED_STALL_TIME);
             let is_raw_preferred = is_raw_trusted
                 && has_disk_space
                 && !rebuild.has_fetch(epoch)
@@ -144,14 +152,14 @@ impl Needs {
                 && !is_raw_too_slow
                 && (is_raw_preferred(node, fetcher, epoch)
                     || is_retained(epoch) && is_offered_raw(node, fetcher, epoch))
-                && may_fetch_raw(node, peering, fetcher, epoch, &self.raw_epochs);
+                && may_fetch_raw(node, peering, fetcher, epoch, &self.raw_epochs, is_queued);
             if !is_raw_preferred {
                 self.coded_epochs.push(epoch);
             }
             if is_raw_preferred
                 || has_disk_space
                     && self.needs_raw_fallback(node, fetcher, rebuild, epoch)
-                    && may_fetch_raw(node, peering, fetcher, epoch, &self.raw_epochs)
+                    && may_fetch_raw(node, peering, fetcher, epoch, &self.raw_epochs, is_queued)
             {
                 self.raw_epochs.push(epoch);
             }
@@ -172,16 +180,16 @@ impl Needs {
 
     /// Whether to add raw bodies to the peel of `epoch`, which is the last of `coded_epochs`.
     ///
-    /// Where enough droplets are offered, a peel usually stalls only because their holders are busy, also with the
-    /// requests for earlier epochs. Bodies would then put an epoch on disk that the network has saved.
+    /// A peel usually stalls only because its holders are busy, also with the requests for earlier epochs. Bodies
+    /// would then put an epoch on disk that the network has saved.
     fn needs_raw_fallback(&self, node: &NodeState, fetcher: &Fetcher, rebuild: &Rebuild, epoch: u64) -> bool {
         let get_stall_time = |epoch| rebuild.get_stall_time(node.get_time(), epoch);
-        let Some(stall_time) = get_stall_time(epoch) else { return false };
-        if !has_enough_droplets(node, fetcher, epoch) {
-            return stall_time >= CODED_STALL_TIME || is_offered_raw(node, fetcher, epoch);
-        }
-        (self.coded_epochs.iter().filter(|&&epoch| !rebuild.is_complete(epoch)))
-            .all(|&epoch| get_stall_time(epoch).is_some_and(|time| time >= SUPPLIED_STALL_TIME))
+        let has_enough_droplets = has_enough_droplets(node, fetcher, epoch);
+        let min_stall_time = if has_enough_droplets { SUPPLIED_STALL_TIME } else { CODED_STALL_TIME };
+        let mut open_epochs = self.coded_epochs.iter().filter(|&&epoch| !rebuild.is_complete(epoch));
+        get_stall_time(epoch).is_some()
+            && (!has_enough_droplets && is_offered_raw(node, fetcher, epoch)
+                || open_epochs.all(|&epoch| get_stall_time(epoch).is_some_and(|time| time >= min_stall_time)))
     }
 
     /// An offer is only a claim. Peers that offer bodies and never send them must not keep droplets away.

@@ -85,19 +85,22 @@ fn is_join_budget_spent(node: &NodeState, peering: &Peering, fetcher: &Fetcher, 
 ///
 /// Few connected holders do not make an epoch unsaved: discovery may be slow, and one peer with an archive would then
 /// fill the disk. Past the budget, the node therefore waits for droplets or for a prune, unless the epoch is unsaved.
+/// So it does if `is_queued`: its requests for droplets wait at loaded holders.
 pub(crate) fn may_fetch_raw(
     node: &NodeState,
     peering: &Peering,
     fetcher: &Fetcher,
     epoch: u64,
     fetched_epochs: &[u64],
+    is_queued: bool,
 ) -> bool {
     let mut raw_epochs = node.local.get_raw_epochs().clone();
     let is_started = raw_epochs.contains(&epoch);
     raw_epochs.extend(fetched_epochs.iter().map(|&epoch| epoch..epoch + 1));
-    is_started
+    let is_within_budget = is_started
+        || node.exclude_window(&raw_epochs).into_iter().flatten().count() < MAX_RETAINED_EPOCH_COUNT;
+    is_within_budget && !is_queued
         || node.get_window_epochs().contains(&epoch)
-        || node.exclude_window(&raw_epochs).into_iter().flatten().count() < MAX_RETAINED_EPOCH_COUNT
         || is_kept_raw_by_most_holders(node, fetcher, epoch, |peer| !peer.info.is_introduced)
         || is_kept_raw_by_most_holders(node, fetcher, epoch, |peer| peer.info.is_outbound)
         || !peering.is_discovering() && has_too_few_holders(node, peering, fetcher, epoch)

@@ -209,3 +209,16 @@ fn a_slow_check_of_one_epoch_confirms_no_holder_of_another() {
         .for_each(|behavior| *behavior = Silent);
     assert_eq!(network.run_for(40).pruned_epochs, [0]);
 }
+
+#[test]
+fn a_partly_raw_epoch_is_not_completed_while_its_challenge_waits_for_loaded_holders() {
+    for (load, is_write_expected) in [(Load::Serving, false), (Load::Idle, true)] {
+        let mut network =
+            Network::with_config(1, create_inventory(0..1), |config| config.coding.min_saved_slices = 20);
+        network.add_holders(0..19, Honest).add_holders(19..20, Late(Duration::from_secs(12)));
+        network.edit_announcements(|announcement| announcement.load = load);
+        let was_stored = (0..28).any(|_| network.run_for(1).inventory.raw_heights.contains(&1));
+        assert_eq!(was_stored, is_write_expected, "{load:?}");
+        assert_eq!(network.run_for(20).pruned_epochs, [0], "{load:?}");
+    }
+}

@@ -584,3 +584,18 @@ fn inconclusive_audit_does_not_make_a_node_exceed_the_budget() {
         assert_eq!(count_raw_epochs(network.run_for(60)), 0, "{behavior:?}");
     }
 }
+
+#[test]
+fn joiner_takes_no_raw_copy_while_its_peel_waits_for_loaded_holders() {
+    for (load, is_copy_expected) in [(Load::Serving, false), (Load::Idle, true)] {
+        let mut network = Network::new(3, Inventory::default());
+        network.answers_pings = true;
+        network.add_holders(0..9, Busy).edit_announcements(|announcement| announcement.load = load);
+        let connection = network.add_peer(9, Honest, None, true, true);
+        let announcement = Announcement { raw_heights: create_set(0..6), ..Announcement::default() };
+        network.events.push(receive_announcement(connection.0 as u8, announcement));
+        assert_eq!(count_raw_epochs(network.run_for(20)) > 0, is_copy_expected, "{load:?}");
+        // Holders that only claim to be loaded do not keep the node from the copy.
+        assert_eq!(count_raw_epochs(network.run_for(40)), 3, "{load:?}");
+    }
+}
