@@ -180,7 +180,7 @@ fn check_rebuild(write_chain: impl FnOnce(&Path) -> u64, lies: &[&str], memory_l
         let address = wait_for_listen_address(directory, index, &mut nodes[usize::from(index) - 2]);
         let arguments = format!("rebuild --peer {address} --timeout-s 60");
         let mut newcomer = spawn_command(directory, 0, &arguments, None);
-        while !read_log(directory, 0).contains("it names another height or parent") {
+        while !read_log(directory, 0).contains("height 5000: invalid certificate") {
             assert!(newcomer.0.try_wait().unwrap().is_none(), "{}", read_log(directory, 0));
             thread::sleep(POLL_INTERVAL);
         }
