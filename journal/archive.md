@@ -90,3 +90,17 @@ When the archive also died, it rebuilt its last three epochs: 3.55 slices.
 
 A node whose id is final waits for a missing archive for 10 minutes, and then as long as the rebuild would take. It thus loses at most
 a factor of two against knowing whether the archive returns.
+
+## Results
+
+`scenarios/archive.toml` on 452 processes and 32 cores, release build of 210e902b, three random seeds. Every run passed, `verify --archive`
+exited 0, and no honest node was banned. The host was contended in the first two.
+
+| Seed | Volunteers ready, p50 and worst | Their download over the slice, p50 and worst | Archive's CPU | Newcomer after the 40% loss |
+| --- | --- | --- | --- | --- |
+| 15268 | 98 s, 198 s | 1.07, 1.195 | 110 s | 3.1 s |
+| 30368 | 60 s, 161 s | 1.06, 1.124 | 96 s | 3.4 s |
+| 19933 | 41 s, 112 s | 1.06, 1.104 | 80 s | 4.1 s |
+
+The scenario first killed 180 volunteers beside its 150 liars, which is 73% of the nodes and not 40%. Its one simulation at full size had
+no newcomer ready 30 s later, and was stopped. In the simulator a slice joiner's progress was always 0, so the archive never died there.

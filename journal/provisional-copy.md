@@ -62,3 +62,9 @@ by the verified rate of the later half of the join. Where the joiner's link is t
 simulated join is within 25%, for copies under both kinds of manifests and for rebuilds. Where holders are the limit, their rate changes:
 the error had a median of 7% and a 90th percentile of 36% among routers, and of 29% and 123% in a crowd whose joins last 25 s. No
 estimate from past rates knows when other joiners will finish, or when a search will find a holder.
+
+## The order of epochs
+
+Each joiner permuted its 16 open epochs, so that the joiners of one id could serve each other. A holder that served only epoch 0 was then
+asked for another first, became a suspect, and supplied nothing. That was harmless, but it made the liar above miss its victims in some
+runs, which the simulation's lower bound on the worst download showed. The permutation now applies only while another joiner of the id is connected.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use cistern_code::SLICE_HASH_BYTES;
+use cistern_code::{SLICE_HASH_BYTES, SliceId};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
@@ -69,6 +69,8 @@ pub(super) struct Planner {
     samples: VecDeque<(Duration, u64)>,
     /// When the first byte of this join was requested, roughly.
     started_at: Duration,
+    /// The slice id at the last sample.
+    slice: SliceId,
     /// Whether the node held no slice and no body at its start, and has not compared its slice with the disk yet. Any
     /// other node has data to serve, so a full disk must not stop it.
     is_disk_check_due: bool,
@@ -109,6 +111,9 @@ impl Protocol {
         };
         // A dry run downloads nothing after the manifests, so its rate is that of the whole run.
         if !(is_joining && node.config.join.is_dry_run) {
+            // The holders of another slice id have another rate.
+            let is_joining =
+                is_joining && std::mem::replace(&mut self.planner.slice, node.slice) == node.slice;
             self.planner.add_sample(node.get_time(), self.count_fetched_bytes(), is_joining);
         }
         if self.manifests.join.has_headers

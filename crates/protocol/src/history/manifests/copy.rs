@@ -7,8 +7,7 @@ use rand::RngExt;
 use rangemap::RangeSet;
 
 use super::run_job;
-use super::sync::request_data;
-use crate::fetch::{Peer, Requester};
+use crate::fetch::{Need, Peer, Priority, Requester};
 use crate::peers::Peering;
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
@@ -37,6 +36,8 @@ pub(super) struct Copier {
     storing: BTreeSet<CopyId>,
     /// Whether complete copies stay in memory while others are in progress, so that a redraw deletes nothing.
     pub(super) is_store_deferred: bool,
+    /// Whether only holders of unknown speed are asked, since the node is likely to discard what it gets.
+    pub(super) is_paused: bool,
     /// Permutes nearby epochs, so that the joiners of one id complete different ones first and can serve each other.
     /// A sole joiner keeps the epoch order, in which a holder of only a prefix of its claims still supplies that prefix.
     order_mask: Option<u64>,
@@ -237,8 +238,12 @@ impl Copier {
             ),
             _ => None,
         });
-        needs
-            .into_iter()
-            .for_each(|(request, byte_count)| request_data(node, fetcher, actions, request, byte_count));
+        for (request, byte_count) in needs {
+            let sources = fetcher.peers.list_connections(|peer| {
+                peer.offers_response(&request) && (!self.is_paused || peer.is_on_probation())
+            });
+            let need = Need::new(Requester::Manifests, Priority::Bulk, request, byte_count);
+            fetcher.get_engine(node, actions).fetch_among(need, &sources);
+        }
     }
 }

@@ -42,6 +42,8 @@ const TIMEOUT_LATENCY_FACTOR: f64 = 8.0;
 const LIMITED_DISCOVERY_TIME: Duration = Duration::from_secs(10);
 /// Before it discards slices, a node waits for their holders as long as a download of them takes at this rate.
 const DISCARD_BYTES_PER_S: u64 = 12_500_000;
+/// The share of the slice that a node copies from a slow id before its search for faster holders has ended.
+const MAX_DISCARDED_SHARE: f64 = 0.02;
 /// An archive serves its clients in turns, so its offers count for this much longer.
 const ARCHIVE_GRACE_TIME: Duration = Duration::from_secs(120);
 /// Before it rebuilds archived epochs, a node waits this long for the archive, and then as long as that would take.
@@ -169,7 +171,7 @@ impl SliceJoin {
         actions: &mut Actions,
         slices: &mut SliceKeeper,
     ) {
-        (self.is_review_due, self.copier.is_store_deferred) = (false, false);
+        (self.is_review_due, self.copier.is_store_deferred, self.copier.is_paused) = (false, false, false);
         let missing = find_copyable_epochs(node);
         self.certified_epochs = missing.intersection(&node.local.get_inventory().manifest_epochs).collect();
         self.review_slice_id(node, peering, fetcher, actions, slices);
@@ -341,6 +343,10 @@ impl SliceJoin {
             && !peering.is_node_dialable()
             && are_holders_slow(node, fetcher, needed);
         self.copier.is_store_deferred = prefers_redraw;
+        self.copier.is_paused = prefers_redraw
+            && attempt.search_count == 0
+            && self.copier.count_unstored_bytes(node) as f64
+                >= MAX_DISCARDED_SHARE * node.count_slice_bytes(needed) as f64;
         if prefers_redraw && attempt.search_count == 1 && !slices.is_id_changing() {
             slices.redraw_id(node);
         }

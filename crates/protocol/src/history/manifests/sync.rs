@@ -64,7 +64,7 @@ fn request_claimed(
     }
 }
 
-pub(super) fn request_data(
+fn request_data(
     node: &NodeState,
     fetcher: &mut Fetcher,
     actions: &mut Actions,
