@@ -77,7 +77,7 @@ impl Requests {
     }
 
     /// The claims of `requester` for the same need as `request`.
-    pub(super) fn iter_need_claims(
+    pub(crate) fn iter_need_claims(
         &self,
         requester: Requester,
         request: &Request,

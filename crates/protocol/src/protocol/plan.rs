@@ -104,6 +104,8 @@ impl Planner {
 
 impl Protocol {
     pub(super) fn review_plan(&mut self) {
+        // The holders of another slice id have another rate.
+        let has_same_id = std::mem::replace(&mut self.planner.slice, self.node.slice) == self.node.slice;
         let Self { node, fetcher, .. } = &*self;
         let is_joining = match fetcher.verified_bytes {
             0 => !fetcher.requests.is_empty() || self.headers.is_checking_tips(node, fetcher),
@@ -111,10 +113,7 @@ impl Protocol {
         };
         // A dry run downloads nothing after the manifests, so its rate is that of the whole run.
         if !(is_joining && node.config.join.is_dry_run) {
-            // The holders of another slice id have another rate.
-            let is_joining =
-                is_joining && std::mem::replace(&mut self.planner.slice, node.slice) == node.slice;
-            self.planner.add_sample(node.get_time(), self.count_fetched_bytes(), is_joining);
+            self.planner.add_sample(node.get_time(), self.count_fetched_bytes(), is_joining && has_same_id);
         }
         if self.manifests.join.has_headers
             && std::mem::take(&mut self.planner.is_disk_check_due)

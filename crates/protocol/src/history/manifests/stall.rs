@@ -10,6 +10,7 @@ use std::time::Duration;
 use cistern_code::DropletId;
 use rand::RngExt;
 
+use super::copy::is_holder;
 use crate::fetch::{Need, Priority, Requester};
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
@@ -109,7 +110,9 @@ impl StallWatch {
         } else {
             self.measurement.is_some() && self.lag >= self.repeat_lag
         };
-        if is_control_due {
+        // The local link cannot explain the lack of a holder, so the control then waits for the end of `grace_time`.
+        let has_holder = || fetcher.peers.iter().any(|(_, peer)| is_holder(peer, node.slice));
+        if is_control_due && (self.lag >= grace_time || has_holder()) {
             self.poll_controls(node, fetcher, actions);
         }
         false
