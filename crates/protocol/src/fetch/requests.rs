@@ -113,7 +113,9 @@ impl Requests {
 
     /// Whether the link's window and the memory admit another request.
     pub(crate) fn has_capacity(&self) -> bool {
-        self.load_bytes < self.window.get_window_bytes() && self.requested_bytes < self.limits.requested_bytes
+        self.load_bytes < self.window.get_window_bytes()
+            && !self.window.is_overdrawn()
+            && self.requested_bytes < self.limits.requested_bytes
     }
 
     /// The responses that can share a very slow link without a timeout.

@@ -21,6 +21,9 @@ const MIN_CAPPED_COUNT: f64 = 2.0;
 const MAX_UNCAPPED_LATENCY_S: f64 = 60.0;
 /// The time constant of that rate.
 const MEAN_RATE_TIME_S: f64 = 10.0;
+/// No request is sent while the download limit needs this long for the bytes that it has let pass, unless they are few.
+const MAX_DEBT_S: f64 = 0.15;
+const MIN_DEBT_BYTES: f64 = 1e6;
 const WINDOW_GAIN: f64 = 2.0;
 /// The load grows by at most this power of the growth of the rate, so noise in the rate adds little to it.
 const GROWTH_EXPONENT: i32 = 2;
@@ -117,6 +120,12 @@ impl LinkWindow {
         self.window_bytes.min(self.get_max_response_count() * self.droplet_bytes)
     }
 
+    /// Whether the download limit pauses the connections that it has read. A response on one of them would look late
+    /// beside that of an idle peer, and could not be cancelled.
+    pub(super) fn is_overdrawn(&self) -> bool {
+        self.new_bytes > MIN_DEBT_BYTES.max(MAX_DEBT_S * self.limit_bytes_per_s)
+    }
+
     /// Whether the cap follows the measured rate.
     pub(super) fn is_rate_capped(&self) -> bool {
         self.cap_bytes_per_s < self.limit_bytes_per_s
@@ -181,7 +190,7 @@ impl LinkWindow {
         } else {
             self.limit_bytes_per_s
         };
-        if sample.load_bytes > FULL_FRACTION * self.get_window_bytes() {
+        if sample.load_bytes > FULL_FRACTION * self.get_window_bytes() || self.is_overdrawn() {
             self.round.full_s += elapsed_s;
             self.full_until_s = sample.time_s + round_trip_s;
         }
@@ -243,6 +252,7 @@ mod tests {
                 droplet_latency_s: 0.01,
             });
         }
+        assert!(window.is_overdrawn());
         assert!(!window.is_half_idle() && window.estimate_delay_s(limit_bytes_per_s as f64) > 0.99);
     }
 }
