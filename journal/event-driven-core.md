@@ -1,0 +1,81 @@
+# Scheduling by inputs
+
+**Problem.** One pass ran after nearly every event. Each tick, 2 to 100 times a second, also reviewed every component over all
+peers, and each announcement scheduled every consumer. In a profile of the simulator on `stampede-small.toml`, `poll_action` took
+63% of the CPU and `handle_event` 14%. The largest single item, 12%, was a vote on certificates by nodes that lacked none.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| An exact `poll_timeout` in each of the 20 components | Not built. They compare the time in over a hundred places, and one missed timer is a silent stall. |
+| Review on inputs only | Five protocol tests failed. Audits have timers, and retention skips a review that follows another within 250 ms. |
+| **Review on inputs, for 1.5 s after them, while a component reports a timer, and after two silent block intervals** | Chosen. A missed timer is then late, and not lost. A live chain never lets the last case fire. |
+
+The audit schedule reports an exact timeout. The other components only say whether they wait (`has_timed_work`).
+
+| Change | Gain |
+| --- | --- |
+| Ticks only while fetching, and the first one 100 ms after a request | A follower: one tick and two reviews for each block |
+| Requests, echoes and announcements without new data run no pass | No pass for 6,400 such events at 1,600 peers |
+| The last 32 tips are kept in memory | No read of the store for the tip of a peer that is a block behind: 0.9 a second at a holder |
+| No vote on certificates while none is missing | 12% of the simulator's profile before |
+| These four together, simulating `stampede-small.toml` | 69 to 49 s of CPU, one run each on a loaded host. The slowest joiner took 40.8 and 40.9 s. |
+| A queue of due announcements | A round of 24 no longer sorts all peers, which was quadratic |
+| Peers that have not subscribed hear of new blocks once in 8 intervals, not every 10 s | Computed: a quarter of those messages at 5 s a block |
+
+A pause of the process was detected as a gap between ticks. It is now a timer that fires 2 s late.
+
+## What the change uncovered
+
+Every change of timing changes all random draws, and four tests had passed by luck.
+
+- A node without subscribers reported a false manifest 10 s late. Reports now go to all peers at once.
+- A newcomer among peers that had disabled the keys waited 60 s for manifests before it checked their report. It now waits 3 s.
+- Two scripted tests assumed that a rebuild draws six holders of each epoch, and that no rotation dials one of two addresses. They
+  no longer do.
+
+## Fewer echoes: rejected
+
+A busy holder sends 20 echoes a second to reflectors and answers as many, which is half of its wake-ups.
+`experiments/slower-echoes.patch` lets the interval grow from 50 to 200 ms over the first 3 s of a backlog.
+
+| Variant | `stampede-small`, slowest joiner | Returning nodes in the small stampede test, three seeds | Tests of `serve` that fail |
+| --- | --- | --- | --- |
+| 50 ms | 41.0 s | 10.0, 9.2, 9.2 s | 0 |
+| 200 ms | 40.5 s | | 2 |
+| 200 ms, and an idle sample counts for 200 ms | 41.4 s | 17.1, 16.9, 11.4 s | 2 |
+| 200 ms, but 50 ms while the slots grow | | 9.8, 13.2, 11.5 s | 4 |
+
+A saturated stampede does not notice. But the delay is the second least of five reflectors, so it is up to four intervals old. The
+probable cause of the losses is that the slots overshoot, and a response in a slot can no longer yield to a returning node. With a
+third of the clients silent, the uplink was 80 to 83% used instead of over 90%. Fewer echoes need another controller, not another constant.
+
+## A download limit looked like an idle link
+
+A lone rebuild from 260 processes under `--download-limit 100Mbit/s` downloaded 1.47 times its 202 MB. The simulator, with a
+downlink of that rate, took 1.07. The limit lets each idle connection overdraw it, so the first reads arrive at the speed of
+loopback. That burst became the link's capacity. The full link then counted as half idle, where a duplicate is assumed to cost
+nothing, and responses that waited in a paused socket were requested again. The window now counts bytes no faster than the limit pays
+for them.
+
+That saved most of the CPU, but not the duplicates: a paused connection still looked late beside an idle one. So the
+engine also sends no request while the limit is overdrawn by 150 ms and 1 MB. Three runs each, at `opt-level = 1`, on three cores of a
+loaded host; two runs of the first two rows alternated, and the last row ran on a later commit.
+
+| Build | Download over what it lacks | Time, s (limit 16.2) | CPU, s/GB |
+| --- | --- | --- | --- |
+| Before | 1.47, 1.30, 1.35 | 25.8, 36.6, 33.9 | 61, 90, 88 |
+| The rate is counted at the limit | 1.14, 1.42, 1.28 | 20.1, 25.4, 24.9 | 22, 21, 36 |
+| **That, and no request while overdrawn** | 1.15, 1.04, 1.04 | 23.2, 19.1, 20.0 | 18, 16, 17 |
+
+## What remains
+
+- A follower took 37 ms for each 2 MB block before, and 31 ms after: 16 to 24 processes, a build at `opt-level = 1`, start-up
+  included, on a loaded host. The protocol is about an eighth of that. The rest is 31 pieces in each direction, each with a request and a
+  change of thread, and three passes of the hash: on arrival, over the whole body, and when a piece is served. Fetching the whole body
+  from a peer that would deliver it within a round trip was not tried.
+- On processes, the runtime and the kernel take about half of a shaped holder's I/O thread, the test network's shaper included.
+  Only fewer messages reduce that.
+- Four paths still ingest headers: peers, POST, import and restoration. They share `verify_batch` or its verifier, `link_headers` and
+  `append_headers`, and differ in what a conflict or an unlinked header means.
