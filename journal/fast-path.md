@@ -156,6 +156,37 @@ libtorrent, on a separate machine, took 1.94 (1.91–1.94) s/GB at 0.91 GB/s. Th
 second series, so the machine moves a median by 19%, and the gain over `d449e94` is between 11% and 31%. The high peak
 recurred in the second series: 2 of 6 runs reached 1,112 MiB, at 0.97 and 1.04 GB/s.
 
+## Third round
+
+`fat-pipe.toml` with 8.1 GB on an idle machine with AVX2, switched by environment variables in one binary; three runs each. **Both targets are
+missed again, and the rate is not bound by the CPU.**
+
+| Cores | Variant | CPU s/GB | Steady GB/s |
+| --- | --- | --- | --- |
+| 2 | With headroom for receive buffers | 2.14, 1.71, 1.71 | 1.22, 0.66, 0.65 |
+| 2 | Without it, so with segments of 2 KiB | 1.94, 1.78, 1.95 | 0.43, 0.44, 0.40 |
+| 2 | The `blake3` crate instead of our kernel | 1.72, 1.57, 1.78 | 0.71, 0.48, 0.53 |
+| 8 | One I/O thread | 1.74, 1.63, 1.54 | 0.48, 0.41, 0.50 |
+| 8 | Turns lent to three more | 1.79, 1.87, 1.89 | 0.47, 0.47, 0.47 |
+| 8 | Those, and at most 3 MiB queued for each epoch's decoder, so that several decode at once | 2.08, 2.01, 2.13 | 0.47, 0.50, 0.53 |
+| 8 | The same with three times the least window and 24 MiB of decode queue | 2.17, 2.01, 1.87 | 0.35, 0.36, 0.46 |
+| 8 | That window and queue, without the bound for each epoch | 2.00, 1.87, 1.92 | 0.77, 1.29, 1.36 |
+
+Of the samples, the hash has 19%, the XOR 15%, the cipher 10%, and the socket's copy, the copy to the payload and page clearing 5.5% each. Those
+alone are 1.0 s/GB on that machine. Headroom takes the I/O thread's kernel time from 0.39 to 0.30 s/GB.
+
+Lending a connection for one turn was chosen over a runtime for each shard, since it leaves one order of events and no second set of limits. It takes
+the I/O thread from 0.80 to 0.52 s/GB, and the transport's benchmark then reached 2.9 to 4.2 GB/s. It costs 0.2 s/GB, and gained the rebuild nothing,
+so it starts only at 800 MB/s, where the I/O thread is two thirds busy.
+
+**Open: what the newcomer waits for.** It peaked at 1.1 to 1.7 GiB, so later epochs ran ahead of an earlier one. The simulator delivers a steady
+1.92 GB/s in that scenario, before and after this release's changes, which points to the hosts: the disk after the set-up's writes, or the holders'
+latency. On loaded cores, with data in memory, release 0.2.0 and this one were equal, and neither waited for TCP's probe timer.
+
+On those cores, with 2 MB raw blocks in memory, a pipe from the store took 0.6 to 1.8 GB/s, `GET /v1/blocks` 1.0 to 2.1 times as long, and
+`POST` 4 to 6 times. A rebuild into a file took 0.7 to 1.3 times as long as into a pipe (`experiments/measure_commands.py`). A POST spools its body, reads it
+back, hashes and stores it, one step after the other. It also read and hashed all but its first 4 MiB twice, which was then removed, and not timed again.
+
 ## Not tried
 
 - Run to completion, in which each of two threads reads, decrypts and decodes its own droplets. It would save the hand-over

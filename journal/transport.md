@@ -90,6 +90,32 @@ held by every flooding connection at once. The driver instead polls the woken co
 before it reads more, so there is no inbound queue to bound. This was chosen by that argument. Its CPU effect was not
 measured apart from the record layer.
 
+## The record layer again, and ChaCha20
+
+With the limits on socket buffers, three alternating runs on three loaded Zen 5 cores gave these CPU s/GB:
+
+| | Receive | Serve |
+| --- | --- | --- |
+| tokio-rustls, with the kernel's own buffers | 0.69, 0.76, 0.56 | 0.49, 0.55, 0.42 |
+| Ours | 0.46, 0.46, 0.51 | 0.75, 0.85, 0.92 |
+| Ours, when the benchmark reserved no memory for its responses | 0.88, 0.89, 0.81 | 1.25, 1.19, 1.14 |
+
+The gain of 0.23 s/GB is 13% of a rebuild, so the layer stays. Serving costs more than the library's, probably because `TCP_NOTSENT_LOWAT`
+splits a droplet into several writes; that was not isolated. The last row shows what a window smaller than the response costs.
+
+A side without AES instructions offers ChaCha20 first, and as a server ignores the client's order. With those instructions masked by
+`OPENSSL_ia32cap`, `fat-pipe` took 2.01 (1.92–2.12) CPU s/GB on an idle machine, against 1.71 with them. AES in software had taken 8.7 in an earlier
+series. The mask leaves AVX2, so a Raspberry Pi gains less; none was measured.
+
+## Slow payloads
+
+At 100 Mbit/s from 200 peers a TLS record takes 270 ms, so most of the reads every 50 ms completed none. An expiry now reads only if the record
+is complete, which bounds the reads of a droplet by its 17 records. On loaded cores, with MTU 1500, that alone took the I/O thread from 43,000 to
+17,000 context switches for each GB, and the newcomer from 14.7 to 11.9 CPU s/GB (one run each; the second also had the headroom of receive
+buffers). The goal was 4. The profile is then flat: the protocol's ticks and their allocations have over a third, and the timers of 200
+connections about a fifth. So the delay now doubles up to 200 ms while records are slower than it; that step was not measured. Fewer senders at
+once would cut both parts, and was not tried.
+
 ## Data in parts
 
 With one frame per payload, a 2 MB body on a 2 Mbit/s uplink would hold up the sender's requests and pings for 8 s. Parts

@@ -77,12 +77,18 @@ fn bind_transport(pool: BufferPool, connection_hook: Option<Arc<dyn ConnectionHo
         listen: (Ipv4Addr::LOCALHOST, 0).into(),
         secret_key: rand::random(),
         socket_limits: SocketLimits::acquire(),
-        buffer_limits: SocketBufferLimits::new(1 << 30, 2000),
+        buffer_limits: SocketBufferLimits {
+            headroom_bytes: 256 << 20,
+            ..SocketBufferLimits::new(1 << 30, 2000)
+        },
         upload_limit: None,
         download_limit: None,
         connection_hook,
     };
-    Transport::bind(&config, pool).unwrap()
+    let mut transport = Transport::bind(&config, pool).unwrap();
+    // Only the time of the polling thread is measured.
+    transport.set_io_threads(0, 0);
+    transport
 }
 
 async fn receive_events(transport: &mut Transport) -> Vec<Event> {
@@ -144,6 +150,7 @@ async fn run_client(
             request_count += 1;
             let request = Request::Bodies { heights: 0..1 };
             transport.send_request(connection, RequestId(request_count), request, payload_bytes as u64);
+            transport.add_reservation(connection, RequestId(request_count), payload_bytes as u64);
         }
     }
     (start.0.elapsed(), get_thread_cpu_time() - start.1)

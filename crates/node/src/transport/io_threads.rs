@@ -19,8 +19,8 @@ use super::receive_buffer::ReceiveBudget;
 use super::{ConnectionError, SharedIo};
 use crate::worker::Worker;
 
-/// The download rate is measured over this time.
-const RATE_INTERVAL: Duration = Duration::from_millis(20);
+/// The download rate is measured over this time, so that a burst does not count.
+const RATE_INTERVAL: Duration = Duration::from_millis(250);
 /// With this many lent connections for each thread, the I/O thread runs further turns itself.
 const MAX_TURNS_PER_THREAD: usize = 4;
 

@@ -59,8 +59,8 @@ const MAX_BATCH_EVENT_COUNT: usize = 256;
 /// What a turn counts toward `MAX_BATCH_BYTES` at least, so that a batch of empty turns ends too.
 const MIN_TURN_COST_BYTES: usize = 4 << 10;
 
-/// Below this download rate, the I/O thread is at most half busy, and a handover of turns would only cost CPU time.
-const MIN_SHARED_BYTES_PER_S: u64 = 500_000_000;
+/// Below this download rate, the I/O thread has spare time, and a handover of turns would only cost 0.2 CPU s/GB.
+const MIN_SHARED_BYTES_PER_S: u64 = 800_000_000;
 const MAX_IO_THREAD_COUNT: usize = 4;
 
 /// The settings of a [`Transport`].
