@@ -84,4 +84,7 @@ workspace already has. Under that rule a batch has the verdict of single checks.
 - `tendermint-rpc` 0.41's `HttpClient` parsed equal blocks, commits, headers and validators from the node and from the recording, and
   the node's `status`. That was a separate program, since its dependencies would lengthen every build.
 - Blocks of Osmosis, Cronos and Crypto.org, one with evidence, encode to their own hashes and roots, and back to the same JSON.
-- In the first version of the test with liars, none was asked for headers, because the newcomer's seed was honest. It now starts at a liar.
+- `cometbft_epoch_is_rebuilt_from_liars`, with one epoch, 195 processes and a third lying, has not passed yet, and its 2 GB form has not
+  run. In the first run the output was exact and no honest peer was banned, but no liar was asked for headers, because the newcomer's
+  seed was honest. In the second it started at a liar, banned two for false lengths and delivered every block, but the test awaited
+  another reason for that ban. The third failed too, and its message was not kept. All ran on two saturated cores.

@@ -26,6 +26,9 @@ and signatures with each torsion component.
 The first version of the tables gained nothing in a whole import: 5.3 to 9.9 CPU s for 2,000 certificates, against 7.9 to 8.5. The guess
 that additions would decide was wrong. The tables of 101 keys take 4 MB, and each addition waited for its own cache miss.
 
+With the chosen code, a dev build of `cistern` took 3.1 to 3.2 CPU ms a certificate in an import and 3.7 to 4.0 in a rebuild, on
+two loaded cores. The release build of 0.2.0 took 3.8 to 4.1 and 4.7 to 5.0. Whole commands of a release build are not measured yet.
+
 A key gets its table after 16 signatures, and a process has at most 192, which is 8 MB with that of the base point. What remains is the
 additions. Affine table entries would save 2 of their 9 field multiplications, but the library does not export them.
 
