@@ -30,3 +30,21 @@ verified symbols at 8 times the holders' rate. Outside one, no request is taken 
 The last of 20 joiners takes 74.7 s and the median 58.6; on seed 1, 56.2 and 52.5. The target of 50 s is missed. In traces from before
 the last change of the serving policy, a third of the holders started about 20 copies of their first droplet at once. Those cannot be
 cancelled, take 20 to 40 s, and delay the announcement of load until 12 s. The peel needs those holders' other droplets.
+
+## Duplicates of a division
+
+8 honest and 8 lying joiners on 24 holders of 3 Mbit/s (`false_symbols_and_false_offers_harm_no_honest_node`), seeds 1 to 4. The first guess,
+that late droplets are replaced too early, was wrong.
+
+| Variant | Last joiner, s | Worst download ratio |
+| --- | --- | --- |
+| A droplet that arrives within 1 s is not taken over | 11.5 to 12.7 | 1.18 to 1.22 |
+| No request counts as late within 1.2 s | 12.1 to 13.1 | 1.19 to 1.21 |
+| No division | 16.7 to 17.7 | 1.05 to 1.06 |
+| Division only at 16 times the holders' rate | 12.8 to 14.1 | 1.16 to 1.17 |
+| A droplet that has arrived is not taken over either | 11.6 to 13.2 | 1.17 to 1.20 |
+| 2 s instead of 1 | 11.8 to 13.5 | 1.14 to 1.17 |
+| 4 s, and none that has arrived: **chosen** | 11.6 to 12.2 | 1.13 to 1.15 |
+
+Pooled droplets are not built. Only verified bytes may be served, so they need a rebuild that fetches manifests and droplet hashes. In a
+trace of `crowd.toml`, two joiners finished at 46 s and closed their decoders, while the others waited until 61 s for the slowest holders.

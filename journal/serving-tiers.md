@@ -42,3 +42,17 @@ A lone newcomer has only new connections, so that probation put it behind greedy
   liars, whose responses then delayed the joiner's next one. With the wait, they get 3.8% and 2.4%.
 - **The follower that lags most has a thin uplink.** It supplies little, and so shares a tier with the stallers.
 - **A weight of 1/16 for data that a client stores** did nothing against greedy peers, and made a reader's third droplet wait 10 to 20 s.
+
+| Later change | Scenario | Before | After |
+| --- | --- | --- | --- |
+| Whole new bodies of 16 to 256 KiB take slots too | Sweep seed 11: 0.75 Mbit/s, 223 KB blocks, one epoch | 378 s; lag p50 19, max 41 | 139 s; 6, 17 |
+| The square root of the weights | `dunmere`: newcomers, returning nodes, lag | 165 s, 116 s, 8 | 136 s, 114 s, 9 |
+
+The second pair also differs by standing requests and other commits. Newcomers had got 11 MB/s until the returning nodes were ready, and were
+then bound by their downlinks. On a long history, a returning node still has the greatest weight.
+
+## Open
+
+- Greedy peers still get 3% of the uplinks, and poisoners 8%. One that claims `Syncing` and keeps its key has the share of a joiner.
+- In a real network a poisoner meets each server only once, so that its share is bounded by the third tier, and not by probation.
+- A follower with 0.6 Mbit/s reached a lag of 11 in one run of `dunmere-quarter`. Its own uplink delays its requests.

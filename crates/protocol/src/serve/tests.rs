@@ -542,7 +542,7 @@ fn client_gets_half_of_its_share_beside_greedy_ones_with_four_shares() {
 fn overflowing_queues_leave_a_client_half_of_its_share_beside_greedy_ones_with_four_shares() {
     for greedy_count in [3, 40] {
         let (mut server, actions) = (ServeQueue::new(MAX_UNSENT_BYTES), &mut Actions::default());
-        // The droplets of the last quarter of the epochs have a weight of 4, once for each host.
+        // The droplets of the last sixteenth of the epochs have a weight of 4, once for each host.
         let (epoch_count, mut now) = (4_000_000_000, Duration::ZERO);
         server.set_chain(1000, epoch_count, Load::Idle);
         // By request id.
@@ -553,7 +553,7 @@ fn overflowing_queues_leave_a_client_half_of_its_share_beside_greedy_ones_with_f
             let is_due = step % 3 == 0 && !std::mem::replace(&mut is_waiting, true);
             for index in (1..=greedy_count).chain(is_due.then_some(0)) {
                 let (connection, id) = (ConnectionId(index), RequestId::new(senders.len() as u64, false));
-                let epoch = if index == 0 { 0 } else { epoch_count * 3 / 4 + step };
+                let epoch = if index == 0 { 0 } else { epoch_count * 15 / 16 + step };
                 let request = Request::Droplet { epoch, droplet: DropletId { slice: 0, slot: 0 } };
                 senders.push((id, connection));
                 server.handle_request(

@@ -91,13 +91,13 @@ fn one_supplied_piece_earns_a_bounded_priority() {
 }
 
 #[test]
-fn client_that_stores_the_epoch_gets_its_first_droplets_at_once_and_then_a_small_share() {
+fn client_that_stores_the_epoch_gets_a_full_share_of_its_first_droplets_and_then_a_small_one() {
     let create_read: CreateRequest =
         |_| Request::Droplet { epoch: 1, droplet: DropletId { slice: 0, slot: 0 } };
     let clients =
         [vec![(STANDING, create_droplet as CreateRequest); 10], vec![(STORING, create_read)]].concat();
     let served_indices = list_served_clients(&clients);
     let count_reads = |indices: &[usize]| indices.iter().filter(|&&index| index == 10).count();
-    assert!(count_reads(&served_indices[..8]) >= 2, "{served_indices:?}");
+    assert!(count_reads(&served_indices[..2 * clients.len()]) >= 2, "{served_indices:?}");
     assert!((5..RESPONSE_COUNT / 20).contains(&count_reads(&served_indices)), "{served_indices:?}");
 }

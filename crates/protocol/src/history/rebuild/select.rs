@@ -29,15 +29,15 @@ const UNVERIFIABLE_COST: usize = 16;
 const EARLIEST_FINISH_FACTOR: f64 = 1.5;
 /// A divided crowd requests droplets with up to this many open neighbors, since partners will resolve the others.
 const MAX_CROWD_OPEN_COUNT: u32 = 2;
-/// It takes no symbol from a joiner whose droplet arrives within this time.
-const MIN_TAKEOVER_S: f64 = 1.0;
+/// It takes no symbol from a joiner whose droplet has arrived, or arrives within this time.
+const MIN_TAKEOVER_S: f64 = 4.0;
 
 /// What the attempts for a symbol require of a further one.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct SymbolClaim {
     /// If the plan does not resolve the symbol, it must take less than this.
     pub(super) max_finish_s: f64,
-    /// Whether a joiner is sending it in time, or its droplet is about to arrive.
+    /// Whether a joiner is sending it in time, or its droplet has arrived or is about to.
     pub(super) is_shared: bool,
     /// Whether a member was requested for it. Unless the plan resolves the symbol, that depends on a late one.
     pub(super) is_blocked: bool,
@@ -155,7 +155,7 @@ impl EpochFetch {
                 }
             }
             claim.is_shared |= attempt.role != Role::Replaceable
-                && (source.1.get_symbol().is_some() || pending.is_some() && remaining_s < MIN_TAKEOVER_S);
+                && (source.1.get_symbol().is_some() || remaining_s < MIN_TAKEOVER_S);
         }
     }
 
