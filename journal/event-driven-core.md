@@ -22,7 +22,6 @@ The audit schedule reports an exact timeout. The other components only say wheth
 | No vote on certificates while none is missing | 12% of the simulator's profile before |
 | These four together, simulating `stampede-small.toml` | 69 to 49 s of CPU, one run each on a loaded host. The slowest joiner took 40.8 and 40.9 s. |
 | A queue of due announcements | A round of 24 no longer sorts all peers, which was quadratic |
-| Peers that have not subscribed hear of new blocks once in 8 intervals, not every 10 s | Computed: a quarter of those messages at 5 s a block |
 
 A pause of the process was detected as a gap between ticks. It is now a timer that fires 2 s late.
 
@@ -34,6 +33,12 @@ Every change of timing changes all random draws, and four tests had passed by lu
 - A newcomer among peers that had disabled the keys waited 60 s for manifests before it checked their report. It now waits 3 s.
 - Two scripted tests assumed that a rebuild draws six holders of each epoch, and that no rotation dials one of two addresses. They
   no longer do.
+
+## Fewer announcements: undone
+
+Peers that had not subscribed heard of new blocks once in 8 intervals instead of every 10 s, which is a quarter of those messages at
+5 s a block. In the stall fuzzer's seed 302, a node then drew five liars in a row for one body and made no progress for 30 s. It draws among the
+peers that have announced the body, and most honest ones had not yet.
 
 ## Fewer echoes: rejected
 

@@ -68,16 +68,16 @@ impl Timing {
 
     /// The longest time between two announcements to a peer, which needs this node's clock.
     pub(crate) fn get_clock_report_interval(self) -> Duration {
-        self.get_block_report_interval().clamp(MIN_CLOCK_REPORT_INTERVAL, MAX_CLOCK_REPORT_INTERVAL)
+        self.get_report_interval().clamp(MIN_CLOCK_REPORT_INTERVAL, MAX_CLOCK_REPORT_INTERVAL)
     }
 
-    /// The least time between announcements of new blocks to a peer that has not subscribed.
-    pub(crate) fn get_block_report_interval(self) -> Duration {
+    fn get_report_interval(self) -> Duration {
         self.block_interval.saturating_mul(REPORT_INTERVAL_BLOCKS)
     }
 
-    /// The same for any other change.
+    /// The least time between announcements to a peer that has not subscribed. They name the other sources of a body that
+    /// the subscriptions withhold.
     pub(crate) fn get_holdings_report_interval(self) -> Duration {
-        self.get_block_report_interval().min(MAX_HOLDINGS_REPORT_INTERVAL)
+        self.get_report_interval().min(MAX_HOLDINGS_REPORT_INTERVAL)
     }
 }

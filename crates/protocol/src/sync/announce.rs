@@ -39,7 +39,6 @@ struct SentAnnouncement {
     version: u64,
     sent_at: Duration,
     certificate_weight: u64,
-    next_height: u64,
     /// The peer's entry in the queue.
     queue_key: Option<QueueKey>,
 }
@@ -352,13 +351,7 @@ impl Announcer {
         self.unqueue_peer(connection);
         self.sent.insert(
             connection,
-            SentAnnouncement {
-                version: self.version,
-                sent_at,
-                certificate_weight,
-                next_height: node.local.get_next_height(),
-                queue_key: None,
-            },
+            SentAnnouncement { version: self.version, sent_at, certificate_weight, queue_key: None },
         );
         let mut announcement = Announcement {
             clock_unix_ms: node.now.unix_ms,
@@ -390,22 +383,11 @@ impl Announcer {
     ) -> Option<Duration> {
         let sent = self.sent.get(&connection).filter(|sent| sent.version < self.version)?;
         let (peer, timing) = (fetcher.peers.get(connection)?, node.config.get_timing());
-        let delay = if sent.version < self.slice_version
+        let has_news = sent.version < self.slice_version
             || peering.has_capability(connection, DRAIN_CAPABILITY)
-            || sent.version < self.window_version && peer.is_syncing()
-            || self.has_other_certificates_for(peer, sent)
-        {
-            timing.get_holdings_report_interval()
-        } else {
-            // While the chain grows, the peer learns of blocks from its subscriptions.
-            let has_grown = sent.next_height < node.local.get_next_height();
-            let delay = if has_grown {
-                timing.get_block_report_interval()
-            } else {
-                timing.get_holdings_report_interval()
-            };
-            self.has_blocks_for(peer).then_some(delay)?
-        };
+            || self.has_blocks_for(peer)
+            || self.has_other_certificates_for(peer, sent);
+        let delay = has_news.then(|| timing.get_holdings_report_interval())?;
         let is_urgent = peer.announcement.is_subscribed || sent.version < self.alarm_version;
         Some(if is_urgent { Duration::ZERO } else { sent.sent_at + delay })
     }
