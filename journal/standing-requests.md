@@ -19,3 +19,62 @@ A holder renews until its load is `Serving`, so its joiners grow with its uplink
 | An attempt that connects is refunded. | The budget protects third parties, and such a peer has consented. |
 | A joiner's matches are outside the budget of 128. | Lying introducers would spend it in seconds. Each still has its backoff, each subnet gets one attempt in 10 minutes, and a liar can direct as many dials by records. |
 | A holder ignores the backoff while its dialed peers are loaded. | False requests fail at honest introducers too, and would have raised every backoff to 512 s before a stampede. A third of peers cannot feign the load, and the budget still applies. |
+
+## Results
+
+Simulated with `--tick-ms 5 --max-address-count 512`, one run each. Times are those of the slowest joiner. The *small copy* is
+`returning-small.toml` with half of each group and of the missing bytes, and 2 GB of history, which leaves no raw window.
+
+| Scenario | Build | Time | Limit | Idle uplinks |
+| --- | --- | --- | --- | --- |
+| The small copy | Confirmed addresses | 126 s | 55 s | 21% |
+| | Also standing requests | 117 s | | 18% |
+| | Also [tiers for new blocks](serving-tiers.md) | 88 s | | 13% |
+| | Also the scheduler of reviews, and every liar leaves false requests or offers | 82 s | | |
+| `returning-small` | 0.2.0 | 257 s, median 249 | 114 s | |
+| | Confirmed addresses and standing requests | 245 s, median 176 | | |
+| | Also the tiers and the [raw window](raw-window.md), in a trial build that let useful peers reconnect | 151 s, median 133 | 109 s | |
+| `returning-undialable` | That build, with 48 outbound connections for a window | 161 s; 0.2.0 takes 313 | 111 s | |
+| `dunmere-undialable-joiners` | 0.2.0 | 246 s, and two holders lose readiness | 109 s | |
+| | Also the tiers | 169 s, and none does | | 10% |
+
+Without the window, the oracle's 183 s for `returning-small` is thus met by the median, and not by the slowest joiner. That one received no droplet for 25 s at 90%,
+and the cause was not found. Without a raw window, a holder has only 12 droplets of each epoch for each joiner, and half of the pairs
+fail, so a fast holder stays idle with every joiner that it can reach. In `dunmere-undialable-joiners` the tail is that of the newcomers: the weights give them
+8 MB/s until the returning nodes are done, and their downlinks limit them afterwards.
+
+`checks/run routers --join`, on processes with 4 public nodes and 28 holders of 600 kbit/s behind nftables routers, one run each:
+
+| Build | Holders that the joiner reached | Time |
+| --- | --- | --- |
+| 0.2.0 | 16 | 30.2 s |
+| This one | 28 | 22.5 s |
+| Every second node on 0.2.0 | 20, with all 14 of this build | 25.7 s |
+
+Its first version had no sealed epoch, and reached 15: a node that lacks only the unsealed tail is no joiner.
+
+## Results of 0.2.0 on harder stampedes
+
+| `scenarios/simulated/` | Slowest joiner | Limit | Other |
+| --- | --- | --- | --- |
+| `returning-undialable.toml` | 313 s | 113 s | |
+| `returning-many.toml` | 314 s | 86 s | Joiners download up to 1.21 times what they lack. |
+| `returning-fastest-die.toml` | 366 s | 126 s | A storing node does not recover its readiness in time. |
+| `crowd-liars.toml` | 66 s | 15 s | |
+
+## Sockets
+
+A follower's 64 sockets are its outbound target, 4 for dials, and introduced peers and attempts. Clients displace other introduced peers
+down to 12. The dials of reads and searches are outside that bound, and so are those of an audit or a draw of clocks.
+
+The rebuild of `connection-limit.toml` takes 24 s with 457 connections, and 52 s with the 73 that `--max-connections 128` leaves it: it
+replaces only four peers in each second of a stall.
+
+A peel keeps its floor of 400, since the low degrees need about 125 honest slices. Four slice joiners with that flag, among 2,100 nodes of
+which a third lie, took a median of 19 s and at most 61. Four without it took 28 and 45 s: the holders of the drawn id decide.
+
+## The cost of an event
+
+The book keeps counts of its untried addresses and of the slices that its records claim, and a dial round ranks a sample of about 512
+addresses. An index of due addresses was rejected: it needs an order for each source and each urgency, in every entry. A query, its
+response and a read's search for holders still scan the book. The gain in CPU time was not measured.

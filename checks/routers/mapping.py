@@ -11,7 +11,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from routers.__main__ import API_URL, PEER_PORT, attach_namespace, wait_until
+from routers.homes import API_URL, PEER_PORT, attach_namespace, wait_until
 from uplink.link import Namespace, create_namespace, run_isolated
 
 TIMEOUT_S = 60
