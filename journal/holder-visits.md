@@ -29,5 +29,17 @@ Cancelling a stalled dial was planned, and is not needed. It leaves the window a
 
 - A restarted tour closed the visits that had stayed open, as timed out, before it had asked them. They now start anew.
 - The search for a newer tip dropped peers that were sending a response. The target of 400 had hidden that on every node with a raw epoch.
+- A visit's hello has no record, so that the holder does not dial back. A holder that dialed its visitor meanwhile erased the visitor's record from its
+  address book, and deferred the address for a minute. One simulated node of 90 then never pruned. The connection now takes the book's record.
 
 ## Results
+
+Simulated with `--tick-ms 5 --max-address-count 512`, one run each. The scenarios give every holder a distinct id, so 200 samples suffice.
+
+| Scenario | Dials of an undialable node |
+| --- | --- |
+| `seal-connections.toml` on 6f1e2f3 | 3,800 |
+| Its first 70 s, with tours, and with address books that hold only confirmed addresses | 228, the first ten connections included |
+| 260 holders, a window of about ten epochs, and 25 seals 4 s apart | 74 for each seal |
+
+Audits and the proofs of certificate shards still raise the outbound target to 400. Both keep state for each connection, and are not ported to tours.

@@ -27,3 +27,15 @@ An import deleted the raw bodies of an epoch once some import had read them all,
 stored. The earlier file may be gone by then. Keeping the tail in a separate file for the next import would be the same
 deletion. Now the import completes such an epoch, so that the node can prune it after a challenge and without a download.
 Until then, each command that ends inside an epoch costs that epoch on disk.
+
+## A stampede broke the storage cap
+
+In `stampede.toml` on processes, a newcomer reached three times the cap, which is one whole raw epoch. The cause was read from the code, since 800 processes
+did not get through a join on the four cores at hand, and the simulator has no overloaded hosts:
+
+1. While fewer than 128 slices were connected, an epoch that had no request for 2 s counted as stalled, also if earlier epochs took every peer.
+2. The newcomer then fetched what peers offered raw of it: the old tail of a returning node.
+3. The epoch was now partly raw. Its challenge was as slow as the peel, so after 4 s the node wrote all of it, and offered it to the other newcomers.
+
+Each step took slowness for absence. Now every earlier epoch must be stalled too. While over a third of the peers announce that history fills their uplinks,
+a peel waits 30 s for droplets and a challenge runs to its timeout, unless the epoch is evidently unsaved. Protocol tests cover the last two.

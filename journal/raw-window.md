@@ -23,3 +23,16 @@ any one peer can serve any recent block.
 A peer's window proves nothing. It only withholds an offer from retention, which a peer can do anyway by announcing nothing.
 
 ## Results
+
+`returning-small.toml`, simulated with `--tick-ms 5 --max-address-count 512`, one run each. Stored nodes start with the shortest window, as just after a prune.
+
+| Build | Slowest joiner | Dialable joiners | Idle uplinks |
+| --- | --- | --- | --- |
+| 6f1e2f3 | 257 s | | |
+| The window, before standing requests and the bound on relay | 204 s | 105 s | 12% |
+| With both (9f5e7d8a) | 160 s | 96 s | |
+
+Joiners download 1.02 to 1.05 times what they lack. In the last run, relay to liars still takes 15% of the honest uplinks, and dialable joiners finish
+64 s before the others, since they have more connections. The random offset and the larger memory for bodies were not measured by themselves.
+
+The simulator's nodes are the only ones that have had a window so far. On processes, one epoch of the least size for the cap needs about 9 GB of history.
