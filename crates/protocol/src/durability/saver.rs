@@ -101,7 +101,7 @@ impl Saver {
         peering: &Peering,
         fetcher: &Fetcher,
     ) -> ChallengeProgress {
-        let epoch = self.get_archived_epoch();
+        let epoch = self.get_archived_epoch().or_else(|| iter_unproven_epochs(node, fetcher).next());
         let tally = epoch.map(|epoch| self.count_holders(node, peering, fetcher, epoch)).unwrap_or_default();
         ChallengeProgress {
             claimed_slice_count: tally.claimed_count,

@@ -31,7 +31,7 @@ impl Protocol {
         self.schedule.invalidate_needs();
     }
 
-    /// How far the challenge of the first archived epoch without a proof has come.
+    /// How far the challenge of the first archived or raw epoch that needs a proof has come.
     pub fn get_challenge_progress(&self) -> ChallengeProgress {
         self.saver.get_progress(&self.node, &self.peering, &self.fetcher)
     }
