@@ -21,6 +21,9 @@ storage nodes of one id, one fetches the epoch and the others copy it.
 Whether the network can save was first meant to follow the count of possible holders. That count drops whenever recent peers wait for a
 redial, and each change to `full` costs an epoch. The node uses two steadier facts: the size of its address book, and what its outbound peers keep raw.
 
+In `scenarios/simulated/roles.toml`, a storage node moved 5.2 MB in 115 s, a full node 128 MB and an idle reader 0.14 MB. Audits caused most
+of the storage node's traffic, so it now skips the early ones. The scenario was not measured again after that change, nor at Dunmere's scale.
+
 ## The monthly limit
 
 A calendar month would pause all limited nodes in the same last days, after others had pruned on their samples. A token bucket avoids that,
