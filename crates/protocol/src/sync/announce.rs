@@ -385,6 +385,7 @@ impl Announcer {
         let (peer, timing) = (fetcher.peers.get(connection)?, node.config.get_timing());
         let has_news = sent.version < self.slice_version
             || peering.has_capability(connection, DRAIN_CAPABILITY)
+            || sent.version < self.window_version && peer.is_syncing()
             || self.has_blocks_for(peer)
             || self.has_other_certificates_for(peer, sent);
         let delay = has_news.then(|| timing.get_holdings_report_interval())?;
