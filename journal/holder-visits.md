@@ -31,6 +31,7 @@ Cancelling a stalled dial was planned, and is not needed. It leaves the window a
 - The search for a newer tip dropped peers that were sending a response. The target of 400 had hidden that on every node with a raw epoch.
 - A visit's hello has no record, so that the holder does not dial back. A holder that dialed its visitor meanwhile erased the visitor's record from its
   address book, and deferred the address for a minute. One simulated node of 90 then never pruned. The connection now takes the book's record.
+- The progress of a challenge was reported only for archives. The simulator's liveness check reads it, and failed fuzz seed 157.
 
 ## Results
 

@@ -39,3 +39,6 @@ did not get through a join on the four cores at hand, and the simulator has no o
 
 Each step took slowness for absence. Now every earlier epoch must be stalled too. While over a third of the peers announce that history fills their uplinks,
 a peel waits 30 s for droplets and a challenge runs to its timeout, unless the epoch is evidently unsaved. Protocol tests cover the last two.
+
+That this was the cause is not confirmed. At 976961b8, which has the tours but not this change, three runs on 32 busy cores had no `disk_use` violation, and neither had
+three of d449e94. Newcomers there downloaded 1.29 times what they lacked, against 1.10, and the slowest took 75 s against 63 s. Returning nodes took 42 s against 60 s.
