@@ -168,8 +168,8 @@ fn block_causes_two_reviews_and_one_tick_with_any_number_of_peers() {
         follower.follow_blocks(3);
         let work = follower.measure_work(|follower| follower.follow_blocks(10));
         assert_eq!((work.review_count, work.tick_count), (20, 10), "{peer_count} peers: {work:?}");
-        // Each round of announcements is a pass.
-        assert!(work.pass_count <= 150 + u64::from(peer_count) / 8, "{peer_count} peers: {work:?}");
+        // Each peer is told five times in these 50 s, and each round of 24 announcements is a pass.
+        assert!(work.pass_count <= 150 + 5 * u64::from(peer_count) / 24, "{peer_count} peers: {work:?}");
     }
 }
 
