@@ -76,6 +76,12 @@ loaded host; two runs of the first two rows alternated, and the last row ran on 
 
 ## What remains
 
+- `stampede.toml` on 32 cores misses its targets of 40 s and 450 s of the holders' CPU. At 976961b8 it took 75 s and 1,075 s
+  ([performance](../docs/performance.md#a-stampede-on-processes)), against over 106 s and 1,440 to 2,370 s at 0.2.0, and 63 s and 813 s at d449e94. That
+  commit has other changes too, and the announcements that were undone. The cores were 97% busy, and the newcomers took 825 s of them. They download 1.29 times
+  what they lack, against 1.05 in a smaller simulation. The overload may make responses look late; that was not traced.
+- In the simulator, six seeds of `poison.toml` took 19.3 to 20.1 s. Its outliers on processes were not examined.
+- `fetch_among` can repeat a request at the peer that already has it. Only slice copies exclude that peer.
 - A follower took 37 ms for each 2 MB block before, and 31 ms after: 16 to 24 processes, a build at `opt-level = 1`, start-up
   included, on a loaded host. The protocol is about an eighth of that. The rest is 31 pieces in each direction, each with a request and a
   change of thread, and three passes of the hash: on arrival, over the whole body, and when a piece is served. Fetching the whole body
