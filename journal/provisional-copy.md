@@ -68,3 +68,16 @@ estimate from past rates knows when other joiners will finish, or when a search 
 Each joiner permuted its 16 open epochs, so that the joiners of one id could serve each other. A holder that served only epoch 0 was then
 asked for another first, became a suspect, and supplied nothing. That was harmless, but it made the liar above miss its victims in some
 runs, which the simulation's lower bound on the worst download showed. The permutation now applies only while another joiner of the id is connected.
+
+## Bytes that a joiner wasted
+
+| Cause | Change | Worst download over the slice |
+| --- | --- | --- |
+| Up to 16 epochs of a slow id were copied during its search, and then discarded | After 2% of the slice, only holders of unknown speed are asked | `slice-join-routers.toml`: 1.23 to 1.054, and its worst time 181 s to 140 s. Other changes to peering lie between the two runs. |
+| A late droplet was hedged on its own connection, and a joiner without any holder timed controls throughout its grace time | Neither happens | An archive with 45 volunteers, four seeds: 1.07 to 1.13 before, 1.04 to 1.05 after. The two were not measured apart. |
+
+At a fifth of the routers' size, with 200 ids, the pause lowered 1.109 and 1.117 (validators' manifests, seeds 31 and 32) to 1.058 and 1.060
+(keys' manifests, seeds 33 and 34). The latter two had medians of 46 and 44 s, and worst times of 116 and 141 s.
+
+The estimate of time left now restarts with each id. In those two runs its error had a median of 3% and a 90th percentile under 10%, but
+single estimates were off by 41% and 100%, so the bound of 25% does not hold for all of them.
