@@ -33,8 +33,8 @@ pub(super) struct Challenge {
     started_at: Duration,
     expires_at: Duration,
     pub symbol_bytes: Option<u64>,
-    /// The holders whose sample has no verdict yet.
-    responders: BTreeMap<ConnectionId, (PeerKey, Holder)>,
+    /// The holders whose sample has no verdict yet, with `None` for a sample that no longer counts.
+    responders: BTreeMap<ConnectionId, Option<(PeerKey, Holder)>>,
     /// The droplet and byte range that each slice is asked for. If each request drew its own, a peer with a
     /// small part of a slice could refuse or reconnect until it is asked for that part.
     requests: BTreeMap<SliceId, Request>,
@@ -63,6 +63,11 @@ impl Challenge {
         now > self.expires_at
     }
 
+    /// Whether samples may be too old for a proof. A running job defers the expiry, but not this limit.
+    pub(super) fn exceeds_max_duration(&self, now: Duration) -> bool {
+        now > self.started_at + MAX_CHALLENGE_DURATION
+    }
+
     /// Whether `peer` would count, and has sent no sample.
     pub(super) fn needs_sample(&self, peering: &Peering, source: ConnectionId, peer: &Peer) -> bool {
         peer.has_durable_slice(self.epoch)
@@ -73,7 +78,7 @@ impl Challenge {
 
     /// The holders that are confirmed if all samples so far are correct.
     pub(super) fn list_responders(&self) -> VerifiedHolders {
-        self.confirmed.clone().into_iter().chain(self.responders.values().copied()).collect()
+        self.confirmed.clone().into_iter().chain(self.responders.values().flatten().copied()).collect()
     }
 
     pub(super) fn request_samples(
@@ -119,13 +124,30 @@ impl Challenge {
             && self.requests.get(&droplet.slice) == Some(&pending.request)
             && let Entry::Vacant(entry) = self.responders.entry(source)
         {
-            entry.insert((peer.info.key, Holder { slice: droplet.slice, ..describe_claim(peering, peer) }));
+            let holder = Holder { slice: droplet.slice, ..describe_claim(peering, peer) };
+            entry.insert(is_current(peer, &holder).then_some((peer.info.key, holder)));
             self.samples.push(Sample { source, droplet, range: range.clone(), payload });
         }
     }
 
     /// The sender of a false sample is banned or dropped, and so is not asked again.
     pub(super) fn record_verdict(&mut self, source: ConnectionId, is_correct: bool) {
-        self.confirmed.extend(self.responders.remove(&source).filter(|_| is_correct));
+        self.confirmed.extend(self.responders.remove(&source).flatten().filter(|_| is_correct));
     }
+
+    /// Discards the samples of `peer` that its hello or announcement has invalidated.
+    pub(super) fn discard_stale_samples(&mut self, peer: &Peer) {
+        let is_stale = |key: PeerKey, holder: &Holder| key == peer.info.key && !is_current(peer, holder);
+        if self.confirmed.get(&peer.info.key).is_some_and(|holder| is_stale(peer.info.key, holder)) {
+            self.confirmed.remove(&peer.info.key);
+        }
+        for responder in self.responders.values_mut() {
+            responder.take_if(|(key, holder)| is_stale(*key, holder));
+        }
+    }
+}
+
+/// Whether `peer` still declares that it keeps the slice of `holder`.
+fn is_current(peer: &Peer, holder: &Holder) -> bool {
+    !peer.is_temporary && !peer.is_provisional() && peer.announcement.slice == holder.slice
 }

@@ -8,7 +8,7 @@ use cistern_code::Buffer;
 
 use super::challenge::{CHALLENGE_TIMEOUT, Challenge, MAX_CHALLENGE_DURATION};
 use super::tour::HolderTour;
-use crate::fetch::{PendingRequest, Requester};
+use crate::fetch::{Peer, PendingRequest, Requester};
 use crate::history::rebuild::Rebuild;
 use crate::peers::Peering;
 use crate::saved_rule::{SavedRule, Tally, Verdict};
@@ -88,6 +88,18 @@ impl Saver {
         self.challenges.retain(|epoch, _| epochs.contains(epoch));
         (self.first_archived_epoch, self.poll_at) = (epochs.start, Duration::ZERO);
         self.archived_epochs = Some(epochs.collect());
+    }
+
+    /// Discards all samples, and visits the holders again.
+    pub(crate) fn restart_challenges(&mut self, now: Duration, peering: &mut Peering) {
+        self.challenges.clear();
+        if let Some(tour) = &mut self.tour {
+            *tour = HolderTour::new(now, peering);
+        }
+    }
+
+    pub(crate) fn handle_announcement(&mut self, peer: &Peer) {
+        self.challenges.values_mut().for_each(|challenge| challenge.discard_stale_samples(peer));
     }
 
     /// Whether an epoch needs a proof, so that [`Self::poll`] has work.
@@ -217,6 +229,9 @@ impl Saver {
                 let reason = format!("sent a false droplet sample (epoch {epoch})");
                 blame_false_droplet(node, peering, fetcher, actions, (source, epoch), None, reason);
             }
+        }
+        if challenge.exceeds_max_duration(node.get_time()) {
+            return;
         }
         let Some(tour) = &mut self.tour else { return };
         let holders = tour.list_holders(node, peering, fetcher, epoch, &self.challenges[&epoch].confirmed);

@@ -36,6 +36,7 @@ impl Protocol {
             self.schedule.request_review();
         }
         peer.announcement = announcement;
+        self.saver.handle_announcement(peer);
         record_holdings(node, peering, fetcher, connection);
         self.announcer.handle_announcement(node, peering, fetcher, connection);
         forks::check_tip(node, peering, fetcher, actions, connection);

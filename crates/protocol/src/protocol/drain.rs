@@ -22,8 +22,11 @@ impl Protocol {
         self.drain.take_if(|drain| {
             drain.successors != successors || drain.is_drained(&self.node, &self.peering, &self.fetcher)
         });
-        let drain =
-            self.drain.get_or_insert_with(|| Drain::new(&mut self.node, &mut self.peering, successors));
+        let drain = self.drain.get_or_insert_with(|| {
+            // An earlier sample may be from a holder that has begun to leave since.
+            self.saver.restart_challenges(self.node.get_time(), &mut self.peering);
+            Drain::new(&mut self.node, &mut self.peering, successors)
+        });
         if let Some(epoch) = drain.draw_slice_epoch(&mut self.fetcher.rng) {
             self.request_audit(Some(epoch));
         }

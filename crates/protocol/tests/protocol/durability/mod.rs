@@ -11,6 +11,7 @@ mod reached_peers;
 mod retention;
 mod rule;
 mod saved_height;
+mod stale_samples;
 mod temporary_peers;
 mod visits;
 mod window;
