@@ -96,7 +96,8 @@ impl Store {
     /// Ends the dispute of an unchecked slice that equals the newly encoded `droplets`, and returns whether it did.
     /// Unlike a write of the slice, it needs no disk space.
     pub fn confirm_slice(&self, epoch: u64, droplets: &[VerifiedDroplet]) -> Result<bool> {
-        let is_confirmed = self.is_slice_unchecked(epoch) && self.has_equal_slice(epoch, droplets)?;
+        let is_confirmed =
+            self.is_slice_unchecked(epoch) && self.compare_droplets(epoch, droplets)? == Some(true);
         if is_confirmed {
             self.end_dispute(epoch, droplets);
         }
@@ -107,17 +108,23 @@ impl Store {
         self.slices.is_held(epoch) && self.unchecked_epochs.lock().contains(&epoch)
     }
 
-    fn has_equal_slice(&self, epoch: u64, droplets: &[VerifiedDroplet]) -> Result<bool> {
+    /// Returns whether the slice of `epoch` equals `droplets`, or `None` if it is missing or damaged.
+    fn compare_droplets(&self, epoch: u64, droplets: &[VerifiedDroplet]) -> Result<Option<bool>> {
         let hashes = self.slices.read_file(epoch, |file| Ok(hash_droplets(&file.read_droplets()?)));
-        Ok(catch_damage(hashes)?.unwrap_or(None) == Some(hash_droplets(droplets)))
+        Ok(catch_damage(hashes)?.unwrap_or(None).map(|hashes| hashes == hash_droplets(droplets)))
     }
 
     /// Removes the saved mark and the repair droplets of a disputed slice that differs from its replacement `droplets`.
-    /// Call it before the slice is replaced.
+    /// An intact one also refutes the shards without a recorded id. Call it before the slice is replaced.
     pub(super) fn remove_disputed_data(&self, epoch: u64, droplets: &[VerifiedDroplet]) -> Result<()> {
         let is_disputed = self.is_slice_unchecked(epoch) || self.disputed_epochs.lock().contains(&epoch);
-        if !is_disputed || self.has_equal_slice(epoch, droplets)? {
+        if !is_disputed {
             return Ok(());
+        }
+        match self.compare_droplets(epoch, droplets)? {
+            Some(true) => return Ok(()),
+            Some(false) => self.remove_shards_without_id(self.headers.get_epoch_heights(epoch))?,
+            None => {}
         }
         self.unmark_epochs_saved(epoch..epoch + 1)?;
         self.repairs.remove_file(epoch)?;

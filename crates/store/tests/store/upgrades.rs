@@ -239,21 +239,46 @@ fn old_slice_beyond_lost_headers_is_kept_and_served_only_once_they_return() {
     assert_droplets_match(&store, 1, &chain.encode_slice(1));
 }
 
+/// Like [`create_stale_slice`], with the shards of `chain` for heights 1..8 and 8..20, whose ids are not recorded.
+fn create_stale_shards(chain: &Chain, fork: &Chain) -> MemoryFileSystem {
+    let source = MemoryFileSystem::default();
+    let store = chain.open_with_headers(&source);
+    for heights in [1..8, 8..20] {
+        let records = chain.get_records(heights).iter();
+        let entries = records.map(|record| (record.header.height, record.certificate.clone().unwrap()));
+        store.prune_certificates(0, &CertificateBundle::encode(entries.collect())).unwrap();
+    }
+    let file_system = create_stale_slice(chain, fork);
+    file_system.add_file(CERTIFICATE_FILE, source.list_files().remove(CERTIFICATE_FILE).unwrap());
+    file_system
+}
+
 #[test]
 fn first_read_of_an_old_shard_removes_it_if_the_headers_refute_the_slice_of_its_last_block() {
     let [chain, fork] = create_branches(false);
     for (stored_chain, expected_heights) in [(&chain, 1..8), (&fork, 1..20)] {
-        let source = MemoryFileSystem::default();
-        let store = stored_chain.open_with_headers(&source);
-        for heights in [1..8, 8..20] {
-            let records = stored_chain.get_records(heights).iter();
-            let entries = records.map(|record| (record.header.height, record.certificate.clone().unwrap()));
-            store.prune_certificates(0, &CertificateBundle::encode(entries.collect())).unwrap();
-        }
-        let file_system = create_stale_slice(stored_chain, &fork);
-        file_system.add_file(CERTIFICATE_FILE, source.list_files().remove(CERTIFICATE_FILE).unwrap());
-        let record = fork.open_store(&file_system).read_interval(0).unwrap();
+        let record = fork.open_store(&create_stale_shards(stored_chain, &fork)).read_interval(0).unwrap();
         assert_eq!(record.compute_summary().coded_heights, expected_heights.collect());
+    }
+}
+
+#[test]
+fn replacement_of_an_old_slice_removes_its_shards_only_if_it_is_intact_and_differs() {
+    let [chain, fork] = create_branches(true);
+    for (stored_chain, is_damaged, expected_heights) in
+        [(&chain, false, 1..8), (&fork, false, 1..20), (&fork, true, 1..20)]
+    {
+        let file_system = create_stale_shards(stored_chain, &fork);
+        let store = fork.open_store(&file_system);
+        assert_eq!(store.read_interval(0).unwrap().compute_summary().coded_heights, (1..20).collect());
+        if is_damaged {
+            file_system.edit_file(SLICE_FILE, |data| *data.last_mut().unwrap() ^= 1);
+        }
+        store.write_slice(1, &fork.encode_slice(1)).unwrap();
+        for store in [store, fork.open_store(&file_system.copy_after_kill())] {
+            let coded_heights = store.read_interval(0).unwrap().compute_summary().coded_heights;
+            assert_eq!(coded_heights, expected_heights.clone().collect(), "is_damaged={is_damaged}");
+        }
     }
 }
 
