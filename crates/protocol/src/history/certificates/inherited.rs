@@ -14,7 +14,6 @@ use crate::peers::Peering;
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
 use crate::wire::ids::PeerKey;
-use crate::witnesses::Votes;
 
 const MAX_CLAIMANT_COUNT: usize = 256;
 
@@ -32,8 +31,8 @@ impl InheritedBlocks {
         Self { heights: 0..next_height, confirming_seeds: BTreeSet::new(), claimants: BTreeSet::new() }
     }
 
-    /// Returns whether no peer claims a further certificate, and every seed or a conclusive draw confirms that. A directory
-    /// that never had a seed needs no confirmation, since it has not joined any network.
+    /// Returns whether no peer claims a further certificate, and every seed confirms that. A directory whose address book
+    /// records no seed needs no confirmation.
     pub(super) fn review_peers(&mut self, node: &NodeState, peering: &Peering, fetcher: &Fetcher) -> bool {
         let confirms = |peer: &Peer| {
             shares_branch(peer)
@@ -65,13 +64,8 @@ impl InheritedBlocks {
                 None if node.config.has_seeds => !peering.is_resolving_seeds(),
                 None => !peering.has_ever_reached_seed(),
             };
-        let answers = peers
-            .iter()
-            .filter(|peer| peer.info.is_outbound)
-            .map(|peer| (peer.info.address.ip(), confirms(peer)));
         self.claimants.iter().all(|&key| peering.is_banned(key))
             && !peers.iter().any(|peer| claims_more(node, peer))
-            && (is_confirmed_by_seeds
-                || Votes::count_answers(node.config.max_holders_per_subnet, answers).is_conclusive())
+            && is_confirmed_by_seeds
     }
 }

@@ -322,7 +322,7 @@ fn refusal_without_a_schedule_names_each_remedy() {
 }
 
 /// Returns whether a node delivers an inherited block that has no certificate. Seed `n` is peer `n`, or else unreachable.
-fn delivers_inherited_block(peers: &[Vec<ScriptedPeer>], seed_indices: &[u8]) -> bool {
+fn delivers_inherited_block(peers: &[Vec<ScriptedPeer>], seed_indices: &[u8], timeout_s: u32) -> bool {
     let tip = Some(Tip { height: 299, id: BLOCK_ID, timestamp_ms: 0 });
     let peers = peers.concat().into_iter().map(|peer| ScriptedPeer { tip: peer.tip.or(tip), ..peer });
     let config = Config { has_seeds: !seed_indices.is_empty(), ..create_config() };
@@ -331,24 +331,24 @@ fn delivers_inherited_block(peers: &[Vec<ScriptedPeer>], seed_indices: &[u8]) ->
     harness.events.retain(|event| !matches!(event, Event::SeedsResolved(_)));
     harness.events.push_front(Event::SeedsResolved(Vec::from_iter(seeds).into()));
     harness.events.push_back(create_outcome(CertificateOutcome::Inherited { next_height: 300 }));
-    harness.run_for(300 * SECOND).has_delivered
+    harness.run_for(timeout_s * SECOND).has_delivered
 }
 
 #[test]
-fn inherited_blocks_are_first_hand_once_all_seeds_or_a_conclusive_draw_have_no_further_certificate() {
-    assert!(delivers_inherited_block(&[list_deniers(3)], &[1, 2]));
-    assert!(delivers_inherited_block(&[list_deniers(16)], &[1, 200]));
-    assert!(delivers_inherited_block(&[], &[]));
+fn inherited_blocks_are_first_hand_once_all_seeds_have_no_further_certificate() {
+    assert!(delivers_inherited_block(&[list_deniers(3)], &[1, 2], 90));
+    assert!(delivers_inherited_block(&[], &[], 90));
 }
 
 #[test]
 fn silence_makes_no_inherited_block_first_hand() {
-    assert!(!delivers_inherited_block(&[list_deniers(3)], &[1, 200]));
-    assert!(!delivers_inherited_block(&[make_inbound(list_deniers(100))], &[200]));
-    assert!(!delivers_inherited_block(&[list_full_holders(3, Busy)], &[1]));
-    assert!(!delivers_inherited_block(&[list_deniers(100), list_full_holders(1, Silent)], &[1]));
+    assert!(!delivers_inherited_block(&[list_deniers(3)], &[1, 200], 300));
+    assert!(!delivers_inherited_block(&[list_deniers(16)], &[1, 200], 300));
+    assert!(!delivers_inherited_block(&[make_inbound(list_deniers(100))], &[200], 300));
+    assert!(!delivers_inherited_block(&[list_full_holders(3, Busy)], &[1], 300));
+    assert!(!delivers_inherited_block(&[list_deniers(100), list_full_holders(1, Silent)], &[1], 300));
     let tip = Some(Tip { height: 99, id: BLOCK_ID, timestamp_ms: 0 });
-    assert!(!delivers_inherited_block(&[vec![ScriptedPeer { tip, ..list_deniers(1).remove(0) }]], &[1]));
+    assert!(!delivers_inherited_block(&[vec![ScriptedPeer { tip, ..list_deniers(1).remove(0) }]], &[1], 300));
 }
 
 #[test]
