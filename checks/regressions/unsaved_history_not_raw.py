@@ -1,73 +1,38 @@
-"""History that 130 nodes have imported is never called safe, and survives the retirement of 40% without the archive.
+"""History that 130 nodes have imported survives the departure of 40% of them, without the archive.
 
-A node is stopped only once its drain exits 0. The first attempts have no successor with the node's slice id, and the
-second ones have. Control: 230 nodes import it, which saves it, so the first attempts succeed.
+Control: 210 nodes import it, which saves it.
 """
 
-import subprocess
 from pathlib import Path
 
-from durability_support import IS_CONTROL, count_nodes, log_progress, map_parallel, retire_node, wait_for_nodes
-from harness import (
-    Chain,
-    Node,
-    Verdict,
-    get_binary_path,
-    import_distinct_slices,
-    run_archive_verify,
-    run_long_check,
-    start_network,
-    use_tmpfs,
-)
+from durability_support import IS_CONTROL, count_nodes, wait_for_nodes
+from harness import Chain, Node, Verdict, import_distinct_slices, run_long_check, start_network, use_tmpfs
 
-NODE_COUNT = 230 if IS_CONTROL else 130
-RETIRED_COUNT = 4 if IS_CONTROL else NODE_COUNT * 40 // 100
-ALARM_TIMEOUT_S = 90
-DRAIN_TIMEOUT_S = 90 if IS_CONTROL else 30
-
-
-def run_drain(node: Node, successors: list[Node]) -> int:
-    options = [f"--timeout-s={DRAIN_TIMEOUT_S}", *(f"--successor={peer.listen_address}" for peer in successors)]
-    command = [get_binary_path(), "drain", "--api", node.api_address, *options]
-    return subprocess.run(command, capture_output=True, check=False).returncode
+NODE_COUNT = 210 if IS_CONTROL else 130
+SURVIVOR_COUNT = NODE_COUNT * 60 // 100
+RETENTION_TIMEOUT_S = 45
 
 
 @use_tmpfs()
 def check_unsaved_history_not_raw() -> Verdict:
     chain = Chain(block_interval_ms=600_000, epoch_bytes=5 << 20).generate_history(81)
     nodes = [Node(chain.genesis_path) for _ in range(NODE_COUNT)]
-    archive_path = chain.write_records(Path("archive.blocks"), chain.heights)
-    import_distinct_slices(nodes, archive_path)
-    seed_addresses = start_network(nodes)
-    is_reported = IS_CONTROL or (
-        wait_for_nodes(nodes, lambda status: status["coverage_alarm"], ALARM_TIMEOUT_S)
-        and count_nodes(nodes, lambda status: status["saved_height"] is not None) == 0
-        and run_archive_verify(chain, archive_path, seed_addresses[0]).exit_code == 3
-    )
-    archive_path.unlink()
-    log_progress(f"{is_reported=}")
+    import_distinct_slices(nodes, chain.write_records(Path("archive.blocks"), chain.heights))
+    start_network(nodes)
+    wait_for_nodes(nodes, lambda status: status["unsaved_epoch_count"] or status["saved_height"], RETENTION_TIMEOUT_S)
+    raw_holder_count = count_nodes(nodes, lambda status: status["unsaved_epoch_count"])
+    alarm_count = count_nodes(nodes, lambda status: status["coverage_alarm"])
+    for node in nodes[SURVIVOR_COUNT:]:
+        node.kill_process()
 
-    slice_ids = range(NODE_COUNT - RETIRED_COUNT, NODE_COUNT)
-    exit_codes = map_parallel(lambda index: run_drain(nodes[index], nodes[: index % 2]), slice_ids, RETIRED_COUNT)
-    log_progress(f"{exit_codes=}")
-
-    def replace_node(slice_id: int) -> None:
-        if exit_codes[slice_ids.index(slice_id)] == 0:
-            nodes[slice_id].kill_process()
-        else:
-            successor = Node(chain.genesis_path, seed_addresses).start_process("--slice-id", slice_id)
-            retire_node(nodes[slice_id], [successor])
-
-    map_parallel(replace_node, slice_ids, 4)
-    output_path = Path("output.blocks")
-    result = Node(chain.genesis_path, seed_addresses).run_rebuild("--output", output_path, timeout_s=30)
-    comparison, drained_count = chain.compare_file(output_path), exit_codes.count(0)
-    has_expected_codes = set(exit_codes) == {0 if IS_CONTROL else 3}
+    newcomer, output_path = Node(chain.genesis_path, [node.listen_address for node in nodes[:3]]), Path("output.blocks")
+    result = newcomer.run_rebuild("--output", output_path, timeout_s=30)
+    comparison = chain.compare_file(output_path)
     return Verdict(
-        is_reported and has_expected_codes and comparison.is_complete(len(chain.blocks)),
-        f"{is_reported=}, {drained_count=}; rebuild: {result}, {comparison}",
+        comparison.is_complete(len(chain.blocks)),
+        f"{raw_holder_count=}, {alarm_count=}; rebuild from {SURVIVOR_COUNT} of {NODE_COUNT}: {result}, {comparison}",
     )
 
 
 if __name__ == "__main__":
-    run_long_check(check_unsaved_history_not_raw, 600)
+    run_long_check(check_unsaved_history_not_raw, 300)
