@@ -43,8 +43,11 @@ In each case, the directory equals an intact one, so no rule can report the firs
 - **A directory that is covered while its node is stopped.** The next process [cannot see below the mount](bugs/late_mount_hides_blocks.md), and nothing
   is destroyed. The defect was the 404, which is now 503 until the node is ready. A node whose volume is under 20 blocks behind, and
   whose peers have no later block, is rightly ready, and answers 404 for those blocks.
-- **Certificate files that were deleted under 43f87ef, without a schedule.** That commit recorded nothing. A directory that lacks all certificate files is that of
-  9c8b573, and one of a sparse ledger that lacks a file is that of a ledger without certificates in that interval. Requiring them would withhold the blocks of intact
-  directories, and asking the ledger for them would send it through all saved history. Only a schedule declares that they existed, and it does so at any later start.
+
+## Still open
+
+**Certificate files that were deleted under 43f87ef, without a schedule,** are a [known issue](../docs/known-issues.md#lost-data). That commit recorded nothing. A directory that lacks all certificate files is that of
+9c8b573, and one of a sparse ledger that lacks a file is that of a ledger without certificates in that interval. Requiring them would withhold the blocks of intact
+directories, and asking the ledger for them would send it through all saved history. Only a schedule declares that they existed, and it does so at any later start.
 
 The dense rule errs the other way for a directory of 43f87ef whose certificates start exactly at an interval. It withholds the earlier blocks until a schedule is declared.

@@ -60,18 +60,21 @@ and the list of unchecked slices stay, and manifest keys use the disputes as wel
 | --- | --- |
 | Check all slices in the open | 55,000 droplets are 14 GB before the start. |
 | Withhold a slice until a second droplet is tested through peers | Where all nodes upgrade, each waits for the others: the plain droplets of 200 slices cover a fifth of the symbols. |
-| Withhold a shard until its audit | The same, since an audit needs 64 shards. A shard has no part that is verifiable alone. |
+| Withhold a shard until its audit | The same, since an audit needs 64 shards. Only the 1 shard in 16 with an index under 64 is verifiable alone. |
 | Distrust the neighbors of a refuted slice | The stale epochs are consecutive, but one alone is the likeliest case, since a lost tip has under 256 blocks. |
 
 A refuted slice also takes the shards that end within its epoch and have no recorded id. The first read of a shard checks those slices.
+At first only slot 0 did that: a slice that differed from its new encoding was replaced, and its shards stayed for good. Now both remove them.
+A damaged slice refutes nothing, so its shards stay. The test is `replacement_of_an_old_slice_removes_its_shards_only_if_it_is_intact_and_differs`.
 
-## Limit
+## Still open
 
-What is left is damage that nobody has read. It needs a certified fork, headers lost under 0.1.0 during it, a stale epoch that is not raw, and
+What is left is a [known issue](../../docs/known-issues.md#wrong-answers), not unread damage: the bytes are read and served, and cause a ban. It needs a certified fork, headers lost under 0.1.0 during it, a stale epoch that is not raw, and
 then the same slot 0 on both branches; or a shard whose epoch has no refuted slice.
 
-No rule can withhold such a file. Each other droplet is the XOR of several symbols of which the directory has only hashes, and a shard is one
-of the 64 that a check needs. So the directory cannot be told from a correct one of 0.1.0. A rule that withholds the first withholds the
+The code of the shards is systematic: indices 0 to 63 hold plain certificates, which the headers could refute. That check, for 1 shard in 16,
+is not built. No rule can withhold the other files. Each other droplet is the XOR of several symbols of which the directory has only hashes,
+and each other shard is one of the 64 that a check needs. So the directory cannot be told from a correct one of 0.1.0. A rule that withholds the first withholds the
 second, and a network of such directories then has no copy of its pruned history, nor any peer that could confirm a slice. These attempts to
 break that argument failed:
 

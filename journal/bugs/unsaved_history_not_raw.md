@@ -1,10 +1,10 @@
-# Unsaved history can exist only as slices (closed by the drain; two other fixes were rejected)
+# Unsaved history can exist only as slices (open; the drain covers only a planned retirement)
 
 - **Found by:** a model that compared the documents.
 - **How it showed:** 130 nodes import an epoch, and 40% of them leave. The other 78 cannot rebuild it, and only the archive has it.
 - **Cause:** `import` keeps only a slice of each sealed epoch. A node [fetches an unsaved epoch raw](slice_join_drops_unsaved_epochs.md)
   only if a peer offers it so.
-- **Tests:** `checks/regressions/unsaved_history_not_raw.py` and `a_node_keeps_every_unsaved_epoch_although_false_claims_would_save_it`.
+- **Tests:** the expected failure `checks/regressions/unsaved_history_not_raw.py`, `drain_imported_history.py` beside it, and `a_node_keeps_every_unsaved_epoch_although_false_claims_would_save_it`.
 
 ## Attempt 1: rebuild the epoch and keep it raw
 
@@ -35,7 +35,8 @@ just after its start, which it otherwise does after 18 minutes to 3 hours.
 | 64 MiB, 1 MiB | All 130 nodes repaired within a minute, and **the newcomer rebuilt from 78**. Each node downloaded 1.3 times the history. |
 | 5 MiB or 32 MiB, 64 KiB | No node minted a droplet, since headers and certificates take the rest of the 1.5%. The script still fails. |
 
-So a network of 130 importers with large blocks survives that loss from its first periodic audits on, as it is. An earlier audit was not
+So in 0.2.0, 130 importers with large blocks survived that loss from their first periodic audits on. They no longer do: nodes now
+repair only history that was once saved, so that a network can [start from an archive](../archive.md). An earlier audit was not
 adopted. It gives no bound against a chosen loss, and does not fix the script. At `--repair-limit`, 14 TB take longer than the audit's
 delay by orders of magnitude, and each small network would repeat its history's download on every node while it starts.
 
@@ -66,8 +67,9 @@ back. A successor with a new id would keep the count of slices too, but the leav
 
 Saved epochs need no successor. An audit's estimate counts for that, since a mark for each of 55,000 epochs takes an audit of each.
 
-The script had killed 40% of the importers and withheld the archive. Nothing promises that unsaved history survives that, and it still
-does not. It now retires the same 40% by the procedure, and requires the same rebuild without the archive, and that no command calls the epoch safe.
+`drain_imported_history.py` retires 40% of the importers by the procedure, and requires a rebuild without the archive, and that no command
+calls the epoch safe. It first replaced `unsaved_history_not_raw.py`, which kills them, and the bug was called closed. An independent check
+by a model refuted that: a drain to a successor with the same id loses no slice, and an unplanned loss of 40% still loses the history.
 
 The first version failed it, and called a running successor "not connected". The guess was that trimming closed the successor's connection. In fact
 the readback computed a droplet's size as the epoch's bytes over its symbols, without the proofs (5,120 for 5,440), and the transport closed the
