@@ -463,7 +463,11 @@ fn repair_of_one_record_reads_only_the_large_certificates_near_it() {
     fs::write(&fixture.path, content).unwrap();
     let open_count = Arc::new(AtomicUsize::new(0));
     let hook_count = open_count.clone();
-    let count_open = move || _ = hook_count.fetch_add(1, Ordering::SeqCst);
+    // The maintenance thread reads every certificate file on its own schedule.
+    let count_open = move || {
+        let is_maintenance = std::thread::current().name() == Some("maintenance");
+        hook_count.fetch_add(usize::from(!is_maintenance), Ordering::SeqCst);
+    };
     assert!(fixture.harness.file_system.open_hook.set(Box::new(count_open)).is_ok());
 
     fixture.open_file().unwrap();
