@@ -84,6 +84,8 @@ pub(crate) struct Peer {
     pub(crate) unsaved_heights: RangeSet<u64>,
     pub(crate) piece_offers: PieceOffers,
     pub(crate) key_claims: KeyClaims,
+    /// Whether it has claimed a signed bundle root, also of a key that this node lacks.
+    pub(crate) may_have_shard_copy: bool,
     pub(crate) fork_check: ForkCheck,
     /// While this exists, the peer gets no other request.
     pub(crate) branch_search: Option<BranchSearch>,
@@ -267,8 +269,8 @@ fn compute_backoff(exponent: u32) -> Duration {
 #[derive(Debug)]
 pub(crate) struct Peers {
     connected: FxHashMap<ConnectionId, Peer>,
-    /// Each with its [`KeyClaims::copied_epoch_end`].
-    departed: VecDeque<(ConnectionId, PeerInfo, u64)>,
+    /// Each with its [`KeyClaims::copied_epoch_end`] and [`Peer::may_have_shard_copy`].
+    departed: VecDeque<(ConnectionId, PeerInfo, u64, bool)>,
     /// The median speed of the connected peers, in which each address group has the same weight.
     pub(crate) typical: Speed,
     /// The speed that a quarter of them exceed.
@@ -330,6 +332,7 @@ impl Peers {
             unsaved_heights: RangeSet::new(),
             piece_offers: PieceOffers::default(),
             key_claims: KeyClaims::default(),
+            may_have_shard_copy: false,
             fork_check: ForkCheck::Idle { matched_tip: None, retry_at: now },
             branch_search: None,
             pending_ban: None,
@@ -365,7 +368,12 @@ impl Peers {
         if self.departed.len() == MAX_DEPARTED_COUNT {
             self.departed.pop_front();
         }
-        self.departed.push_back((connection, peer.info, peer.key_claims.copied_epoch_end));
+        self.departed.push_back((
+            connection,
+            peer.info,
+            peer.key_claims.copied_epoch_end,
+            peer.may_have_shard_copy,
+        ));
     }
 
     /// Marks the slow, reliable peer that has been idle longest for a new measurement. If an overload has made all
@@ -426,7 +434,7 @@ impl Peers {
     /// The identity of a peer that sent a response, whether or not it is still connected.
     pub(crate) fn find_sender(&self, connection: ConnectionId) -> Option<&PeerInfo> {
         let find_departed =
-            || self.departed.iter().find(|(id, ..)| *id == connection).map(|(_, info, _)| info);
+            || self.departed.iter().find(|(id, ..)| *id == connection).map(|(_, info, ..)| info);
         self.get(connection).map(|peer| &peer.info).or_else(find_departed)
     }
 
@@ -435,6 +443,13 @@ impl Peers {
         let find_departed =
             || self.departed.iter().find(|(id, ..)| *id == connection).map(|departed| departed.2);
         self.get(connection).map(|peer| peer.key_claims.copied_epoch_end).or_else(find_departed) > Some(epoch)
+    }
+
+    /// Whether the sender of a response has declared that only manifest keys may vouch for its certificate shards.
+    pub(crate) fn may_have_shard_copy(&self, connection: ConnectionId) -> bool {
+        let find_departed =
+            || self.departed.iter().find(|(id, ..)| *id == connection).map(|departed| departed.3);
+        self.get(connection).map(|peer| peer.may_have_shard_copy).or_else(find_departed) == Some(true)
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = (ConnectionId, &Peer)> + Clone {

@@ -1,4 +1,4 @@
-//! Blame for droplets where manifest keys are involved.
+//! Blame for droplets and shards where manifest keys are involved.
 //!
 //! The keys may have signed a false manifest. So neither a difference from their manifest, nor a false droplet that its
 //! sender copied under them, proves a lie. Such a source is *dropped*: its slice is ignored for a while.
@@ -72,6 +72,23 @@ pub(crate) fn blame_false_droplet(
     let slice = droplet.map(|droplet| droplet.slice).or(announced_slice);
     fetcher.blame.suspected_slice = slice.map(|slice| Refutation { epoch, slice });
     drop_source(node, peering, fetcher, actions, source, &reason);
+}
+
+/// Acts on a shard of a bundle with false certificates, whose signed root this node does not store.
+pub(crate) fn blame_false_shard(
+    node: &NodeState,
+    peering: &mut Peering,
+    fetcher: &mut Fetcher,
+    actions: &mut Actions,
+    source: ConnectionId,
+    interval: u64,
+) {
+    let reason = format!("sent a shard of false certificates (interval {interval})");
+    if fetcher.peers.may_have_shard_copy(source) {
+        drop_source(node, peering, fetcher, actions, source, &reason);
+    } else {
+        fetcher.ban_sender(node, peering, actions, source, reason);
+    }
 }
 
 /// Drops a source whose response differs from a manifest of the keys.

@@ -3,6 +3,6 @@
 mod adoption;
 mod catch_up;
 mod delivery;
-mod harness;
+pub mod harness;
 mod shards;
 mod spreading;

@@ -2,6 +2,7 @@
 
 mod alarms;
 mod consumers;
+mod copied_shards;
 mod drain;
 mod join_state;
 mod network;

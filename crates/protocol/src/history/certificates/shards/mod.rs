@@ -30,6 +30,7 @@ use self::offers::Offers;
 use self::proof::{check_dialability, prepare_proof};
 use crate::fetch::{PendingRequest, Requester};
 use crate::peers::Peering;
+use crate::state::blame::blame_false_shard;
 use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
@@ -207,13 +208,7 @@ impl Shards {
         result: Result<BTreeMap<u64, Certificate>, LocalError>,
     ) {
         for &liar in &liars {
-            fetcher.ban_sender(
-                node,
-                peering,
-                actions,
-                liar,
-                format!("sent a shard of false certificates (interval {interval})"),
-            );
+            blame_false_shard(node, peering, fetcher, actions, liar, interval);
         }
         if let Some(fetch) = self.find_fetch(interval) {
             fetch.end_decoding(peering, fetcher, &BTreeSet::from_iter(liars), result.is_err());
