@@ -78,6 +78,22 @@ A node that held most bodies of an epoch opened no decoder while any peer claime
 awaited raw. In `false-raw-offer.toml` that alone gave 14 to 15 s instead of 27. With the new link window, seeds 1 to 8 take
 6.4 to 11.6 s, against 26 to 31.
 
+## A response within the estimated round trip
+
+Seed 1 of `false-raw-offer.toml` took 12.16 s against a limit of 12 s. Its three slowest nodes each waited for three to five
+batches of 200 KB at one peer of 1 Mbit/s, 1.6 s each, while the other uplinks were idle. Their handshakes with those peers had
+taken 0.33 to 0.41 s on a route of 0.12 s, and a later droplet arrived in less. Its service time was negative and counted as
+1 µs, and `MAX_SAMPLE_RATIO` reduced the peer's average to match. The peer then had no estimated backlog, and got every hedge.
+Such a response now gives no sample.
+
+| Slowest returning node, s | Seed 1 | Mean of seeds 1 to 30 | Worst of them |
+| --- | --- | --- | --- |
+| A negative service time counts as 1 µs | 12.16 | 8.3 | 12.16 |
+| **It gives no sample** | 7.87 | 7.6 | 10.36 |
+
+An overestimated round trip still shortens a positive sample. A batch that waits behind another at a reliable peer is hedged
+only at the factor of 16, although it could be cancelled. Neither was changed.
+
 ## One peel session
 
 The audit now verifies its samples in the session of reads and repair, and has no decoder or peel graph of its own. That

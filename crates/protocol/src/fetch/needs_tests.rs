@@ -102,3 +102,14 @@ fn need_is_requested_again_only_after_its_verdict() {
     assert!(client.requests.polls.take_poll(client.now, need.requester));
     assert_eq!(client.fetch_among(need, &[1]), Some(1));
 }
+
+#[test]
+fn response_within_the_estimated_round_trip_does_not_change_the_service_time() {
+    let (mut client, source) = (create_measured_client(&[1e5], &[0]), ConnectionId(0));
+    let expected = client.peers.get(source).unwrap().speed;
+    let id = client.send_request(0, Requester::Reads, DROPLET);
+    let now = client.now + Duration::from_secs_f64(expected.round_trip_s / 2.0);
+    let Client { peers, requests, .. } = &mut client;
+    requests.take_answered(now, peers, source, id, REQUEST_BYTES, &mut Actions::default()).unwrap();
+    assert_eq!(peers.get(source).unwrap().speed.seconds_per_byte, expected.seconds_per_byte);
+}

@@ -303,7 +303,10 @@ impl Requests {
         self.record_progress(now, peers, connection, id, payload_bytes);
         let (now_s, typical) = (now.as_secs_f64(), peers.typical);
         let (pending, peer) = self.take(peers, connection, id)?;
-        peer.estimate.add_service_sample(now_s - peer.service_start_s, payload_bytes);
+        // A response that ends before `service_start_s` shows an overestimated round trip, and measures no rate.
+        if now_s >= peer.service_start_s {
+            peer.estimate.add_service_sample(now_s - peer.service_start_s, payload_bytes);
+        }
         (peer.speed, peer.is_probed) = (peer.estimate.get_speed(typical), false);
         (peer.service_start_s, peer.silence_start_s) = (now_s, now_s);
         peer.free_at_s = now_s + peer.speed.get_service_time_s(peer.outstanding_bytes);
