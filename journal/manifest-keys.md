@@ -67,6 +67,10 @@ A report names a slice beside the epoch. The receiver then encodes 12 droplets i
 report costs every node one epoch, at about the same time. A budget for each subnet alone bounds nothing among 13,000 lying subnets, so
 a fruitless check also pauses all reports for an hour. Liars can thus delay a true report by a few hours, but not a node's own comparison.
 
+A joiner with a small slice has no budget for a report. One that drew a forged id lost its only holder, ignored true reports for 37 s, and
+drew one forged id after another. So a joiner checks a report outside the budget once the holders of an id have failed. Liars can thus
+move the one check an hour from after the join into it.
+
 Nodes keep serving a disabled key's statements and its one refuted manifest. Otherwise a newcomer could not check the report, and would
 download all history instead of waiting for a new key.
 

@@ -84,6 +84,8 @@ pub(crate) struct SliceJoin {
     is_review_due: bool,
     seal_wait: SealWait,
     has_unheld_id: bool,
+    /// Whether the holders of any id have failed during this join. It outlasts the draw of another id.
+    pub(crate) has_failed_attempt: bool,
     pub(crate) cause: JoinCause,
     /// Set by the caller once the header chain has reached the peers' tip.
     pub(crate) has_headers: bool,
@@ -333,6 +335,7 @@ impl SliceJoin {
             droplet_count,
             grace_time,
         );
+        self.has_failed_attempt |= attempt.has_failed;
         // Routers keep an undialable node from half of the holders, and it counts toward no id's durability. So it may
         // leave a slow id too, until it has stored a slice.
         let prefers_redraw = can_redraw

@@ -14,7 +14,10 @@ impl Protocol {
     pub(super) fn review_manifest_checks(&mut self) {
         let Self { node, fetcher, .. } = self;
         // Peers that have disabled a key withhold its manifests, and only the check of their report ends that wait.
-        let is_copy_idle = self.retention.has_joined || self.manifests.join.lacks_manifests(node.get_time());
+        // A false manifest also explains failed holders: no honest node has a slice that matches a forged hash.
+        let join = &self.manifests.join;
+        let is_copy_idle =
+            self.retention.has_joined || join.lacks_manifests(node.get_time()) || join.has_failed_attempt;
         let checker = &mut self.manifests.checker;
         checker.review_checks(node, fetcher, &self.rebuild, &mut self.reads, is_copy_idle);
         self.manifests.verifier.review_epochs(node, &self.rebuild, self.retention.has_joined);
