@@ -194,6 +194,8 @@ fn check_slow_consumer(workspace: &Workspace, block_count: u64, seed: SocketAddr
 /// Checks that `identity_count` true holders of distinct slices on one host do not make a node prune, and that
 /// they do make a node prune that counts every holder of a subnet.
 fn check_identities_of_one_host(identity_count: u32, min_saved_slices: u32) {
+    /// A node stays connected to at least this many of the holders that it visits.
+    const MIN_OPEN_VISIT_COUNT: u32 = 32;
     let (workspace, block_count) = import_chain(1, identity_count);
     let identities = start_holders(&workspace, 0..identity_count, None);
     let start_raw_holder = |index: u8, options: &str| {
@@ -207,8 +209,17 @@ fn check_identities_of_one_host(identity_count: u32, min_saved_slices: u32) {
         RunningNode::start(workspace.create_node_command(&arguments))
     };
     let nodes: Vec<_> = (1..=3).map(|index| start_raw_holder(index, "")).collect();
+    // A node raises this alarm once it has visited the holders, and only the subnet cap prevents a proof.
+    let has_subnet_alarm = |status: &serde_json::Value| {
+        status["tail_alarm"].as_str().is_some_and(|alarm| alarm.contains("in too few subnets"))
+    };
     for node in &nodes {
-        node.wait_for_status(|status| status["connected_peer_count"].as_u64() >= Some(identity_count.into()));
+        node.wait_for_status(|status| {
+            status["known_address_count"].as_u64() >= Some(identity_count.into())
+                && status["connected_peer_count"].as_u64()
+                    >= Some(identity_count.min(MIN_OPEN_VISIT_COUNT).into())
+                && has_subnet_alarm(status)
+        });
     }
     let uncapped_node = start_raw_holder(4, &format!("--max-holders-per-subnet {identity_count}"));
     uncapped_node.wait_for_status(|status| status["saved_height"].is_u64());
@@ -216,6 +227,7 @@ fn check_identities_of_one_host(identity_count: u32, min_saved_slices: u32) {
     for (index, node) in (1..).zip(&nodes) {
         let status = node.get_status();
         assert!(status["saved_height"].is_null() && status["unsaved_epoch_count"] == 1, "{status}");
+        assert!(has_subnet_alarm(&status), "{status}");
         assert!(workspace.get_path(&format!("raw-{index}/raw/0000000000.log")).exists());
     }
 }

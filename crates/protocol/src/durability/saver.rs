@@ -367,9 +367,10 @@ impl Saver {
             holders.extend(records.map(describe_record));
             let is_hopeless =
                 |rule: SavedRule| rule.count_holders(&holders).get_verdict(&rule.coding) == Verdict::NotSaved;
-            self.is_limited_by_subnet_cap = false;
+            let was_limited = std::mem::take(&mut self.is_limited_by_subnet_cap);
             if is_hopeless(rule) {
-                self.is_limited_by_subnet_cap = !tour.is_advancing
+                // Only a finished tour raises the alarm, but further visits do not end it.
+                self.is_limited_by_subnet_cap = (was_limited || !tour.is_advancing)
                     && !is_hopeless(SavedRule { max_holders_per_subnet: u32::MAX, ..rule });
                 node.proofs.has_failed |= !tour.is_advancing && peering.has_finished_discovery();
                 break;
