@@ -13,7 +13,6 @@ use cistern_protocol::{
 };
 use cistern_scenario::checks::ViolationKind;
 use cistern_scenario::liar::hide_slice;
-use cistern_scenario::plan::NodePlan;
 use cistern_scenario::random::{SeededRng, derive_rng};
 use cistern_scenario::selection::Candidate;
 use rand::{RngExt, SeedableRng};
@@ -182,20 +181,6 @@ impl Node {
         self.process
             .as_ref()
             .map_or(0, |process| process.protocol.get_challenge_progress().claimed_slice_count)
-    }
-
-    /// Applies the documented remedy to a node whose correct clock most of its seeds cannot confirm.
-    pub fn synchronize_unconfirmable_clock(&mut self, world: &World, now_ns: u64) {
-        let Some(process) = self.process.as_ref().filter(|_| self.clock_offset_ms == 0) else { return };
-        let is_confirming = |plan: &&NodePlan| {
-            process.seeds.contains(&plan.profile.address)
-                && plan.group.is_honest()
-                && plan.profile.clock_offset_s <= 0.0
-        };
-        if 2 * world.plans.iter().filter(is_confirming).count() < process.seeds.len() {
-            self.transport.events.push_back(Event::ClockSynchronized { max_error_ms: 0 });
-            self.request_batch(world, now_ns);
-        }
     }
 
     /// Checks readiness and bans, if the node is honest and running.

@@ -164,11 +164,6 @@ impl<'a> Simulation<'a> {
             .map(|index| (index, "not checked within the timeout".to_owned()))
             .collect();
         while !stalled.is_empty() && self.now_ns < end_ns {
-            if self.now_ns >= end_ns - timeout_ns / 2 {
-                for (index, _) in &stalled {
-                    self.nodes[*index].synchronize_unconfirmable_clock(&self.world, self.now_ns);
-                }
-            }
             (0..SECOND_NS / STEP_NS).for_each(|_| self.advance_step());
             let supply = classify_slice_supply(&self.world, &self.nodes);
             let check_node = |(index, _): &(NodeIndex, _)| {
