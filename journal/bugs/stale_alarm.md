@@ -18,3 +18,7 @@ A holder now counts until two dials in a row have failed, and the script passed 
 
 - **Cost.** After a real loss, a node can run one more background audit. Its dials are the second failure.
 - **Test.** `holders_with_one_failed_dial_count_toward_the_growth_that_ends_an_alarm`.
+
+**A third cause.** A rotation can dial such a holder again within a minute, under the same load, and that second failure removed it from
+the count. The count now includes the hosts that an audit takes to be congested: they accept a connection, and their handshakes have
+timed out for under 10 minutes. Giving the test above one more record had hidden this, and was undone.

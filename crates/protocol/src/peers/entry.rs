@@ -21,6 +21,8 @@ const BAN_COUNT_LIFETIME: Duration = Duration::from_secs(3600);
 
 /// An urgent node retries at its highest rate for this many failures, which is about 100 s.
 const FAST_RETRY_COUNT: u8 = 64;
+/// A host whose handshakes have failed for this long is taken to be hung.
+const MAX_CONGESTION_TIME: Duration = Duration::from_mins(10);
 
 /// How the node learned an address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -96,9 +98,10 @@ impl Entry {
         (self.failure_count > 0).then_some(self.failure_kind)
     }
 
-    /// The time from the first to the last of the consecutive failures.
-    pub(super) fn get_failure_duration(&self) -> Duration {
-        self.failed_at - self.first_failed_at
+    /// Whether the latest dial ended in a handshake timeout, within `MAX_CONGESTION_TIME` of the first consecutive failure.
+    pub(super) fn is_congested(&self) -> bool {
+        self.get_last_failure() == Some(DialFailure::HandshakeTimeout)
+            && self.failed_at - self.first_failed_at < MAX_CONGESTION_TIME
     }
 
     pub(super) fn record_failure(&mut self, now: Duration, kind: DialFailure, random: &mut Random) {

@@ -18,8 +18,6 @@ const RETENTION_TIME: Duration = Duration::from_secs(120);
 /// The local link is saturated if every outbound hello of the last `SATURATION_WINDOW` took `SATURATED_RTT` or more.
 const SATURATION_WINDOW: Duration = Duration::from_secs(120);
 const SATURATED_RTT: Duration = Duration::from_millis(1500);
-/// A host whose handshakes have failed for this long is taken to be hung.
-const MAX_CONGESTION_TIME: Duration = Duration::from_mins(10);
 /// The dials in progress, other than slow ones, of a node that tries every address.
 const MAX_PROBE_COUNT: usize = 32;
 /// The share of reached peers includes this many assumed failures, since the first few dials are a small sample.
@@ -120,8 +118,7 @@ impl Peering {
             .filter_map(|(_, connection)| self.book.get(connection.info.address)?.record.as_deref());
         let timeouts = self.iter_records(move |entry| match entry.get_last_failure() {
             Some(DialFailure::Rejected) => false,
-            Some(DialFailure::HandshakeTimeout) if entry.get_failure_duration() < MAX_CONGESTION_TIME => true,
-            _ => is_saturated,
+            _ => is_saturated || entry.is_congested(),
         });
         timeouts.chain(handshakes).filter(|record| !self.is_dialable(record.key))
     }

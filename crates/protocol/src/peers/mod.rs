@@ -340,7 +340,7 @@ impl Peering {
         self.book.get_tally().known_slices.len() as u32
     }
 
-    /// Those at addresses that have not failed two dials in a row.
+    /// Those at addresses that are congested, or have not failed two dials in a row.
     pub(crate) fn count_live_slices(&self) -> u32 {
         self.book.get_tally().live_slices.len() as u32
     }

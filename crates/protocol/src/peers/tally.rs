@@ -14,7 +14,7 @@ pub(super) struct BookTally {
     pub untried_count: usize,
     /// The records of each slice, at addresses without a ban.
     pub known_slices: BTreeMap<SliceId, u32>,
-    /// Those of them at live addresses.
+    /// Those of them at live or congested addresses.
     pub live_slices: BTreeMap<SliceId, u32>,
 }
 
@@ -25,7 +25,8 @@ impl BookTally {
             self.untried_count = self.untried_count.strict_add_signed(change as isize);
         }
         let Some(record) = entry.record.as_ref().filter(|_| entry.ban_count == 0) else { return };
-        let live_slices = (entry.failure_count < DEAD_FAILURE_COUNT).then_some(&mut self.live_slices);
+        let is_live = entry.failure_count < DEAD_FAILURE_COUNT || entry.is_congested();
+        let live_slices = is_live.then_some(&mut self.live_slices);
         for slices in live_slices.into_iter().chain([&mut self.known_slices]) {
             let count = slices.entry(record.slice).or_default();
             *count = count.strict_add_signed(change);

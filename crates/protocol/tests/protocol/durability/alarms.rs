@@ -183,11 +183,10 @@ fn holders_with_one_failed_dial_count_toward_the_growth_that_ends_an_alarm() {
     network.add_holders(0..7, Honest).protocol.request_audit(None);
     assert!(network.run_for(120).get_status().coverage.coverage_alarm.is_some());
     network.dial_failure = Some(DialFailure::HandshakeTimeout);
-    // Eight known slices start an audit. The node dials the first three addresses while it has under 10 peers, and a
-    // rotation may dial one of them again.
-    network.add_holders(7..8, Honest).add_records(19..22);
-    let is_failure = |event: &&Event| matches!(event, Event::DialFailed { .. });
-    assert!((0..10_000).any(|_| network.run_steps(STEP).events.iter().filter(is_failure).count() >= 2));
+    // Eight known slices start an audit. The node dials the first two addresses only while it has under 10 peers.
+    network.add_holders(7..8, Honest).add_records(20..22);
+    let is_failure = |event: &Event| matches!(event, Event::DialFailed { .. });
+    assert!((0..10_000).any(|_| network.run_steps(STEP).events.iter().any(is_failure)));
     network.add_holders(8..11, Honest).run_for(30).add_holders(11..12, Honest).add_records(22..28);
     assert_eq!(network.run_for(300).get_status().coverage.coverage_alarm, None);
 }
