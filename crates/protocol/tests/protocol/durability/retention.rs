@@ -52,6 +52,16 @@ fn liars_that_offer_raw_copies_make_a_joiner_store_no_saved_epoch() {
 }
 
 #[test]
+#[should_panic(expected = "saved_height after 30 s")]
+fn joiner_beside_liars_that_offer_raw_copies_proves_its_epochs_within_30_s() {
+    for (liar_count, behavior) in [(5, Honest), (8, WithholdsBodies)] {
+        let mut network = Network::new(3, Inventory::default());
+        network.add_raw_holders(0..liar_count, behavior).add_holders(liar_count..10, Honest).run_for(30);
+        assert_eq!(network.get_status().saved_height, Some(5), "saved_height after 30 s");
+    }
+}
+
+#[test]
 fn a_joiner_keeps_every_epoch_that_most_holders_keep_raw() {
     // The second node has copied its slices. The reported addresses hide that the network is small.
     for slice_epochs in [0..0, 0..20] {
