@@ -70,7 +70,7 @@ enum Command {
     Coverage(coverage::CoverageOptions),
     /// Mark a running node as leaving, and wait until it can be retired with no loss
     Drain(drain::DrainOptions),
-    /// Check a stopped node's data, or that the network has saved an archive
+    /// Check a stopped node's data, or that the network has saved an archive or all history
     Verify(verify::VerifyOptions),
     /// Let a node that halted on a certified fork start again, on the chain that it holds
     ClearFork(clear_fork::ClearForkOptions),

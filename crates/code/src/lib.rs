@@ -20,6 +20,7 @@ mod packing;
 mod parameters;
 mod peel;
 mod prng;
+mod sample;
 mod soliton;
 mod solve;
 pub mod statement;
@@ -50,5 +51,6 @@ pub use parameters::{
     StorageCapError, check_manifest_size, check_storage_cap, get_certificate_budget, validate_coding,
 };
 pub use peel::{DropletIndex, PeelGraph, Plan, PlanStep};
+pub use sample::DropletSample;
 pub use symbol::{SymbolVerifier, VerifiedSymbol};
 pub use xor::xor_into;

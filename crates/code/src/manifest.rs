@@ -248,7 +248,11 @@ pub fn hash_droplets(droplets: &[impl Deref<Target = [u8]>]) -> Vec<u8> {
     droplets.iter().flat_map(|droplet| *blake3::hash(droplet).as_bytes()).collect()
 }
 
-fn hash_slice(epoch: &EpochSummary, slice: SliceId, droplet_hashes: &[u8]) -> [u8; SLICE_HASH_BYTES] {
+pub(crate) fn hash_slice(
+    epoch: &EpochSummary,
+    slice: SliceId,
+    droplet_hashes: &[u8],
+) -> [u8; SLICE_HASH_BYTES] {
     let mut hasher = blake3::Hasher::new_keyed(&epoch.last_block_id.0);
     let mut hash = [0; SLICE_HASH_BYTES];
     hasher.update(&slice.to_le_bytes()).update(droplet_hashes).finalize_xof().fill(&mut hash);

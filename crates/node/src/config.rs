@@ -185,11 +185,8 @@ impl NodeConfig {
             && !(self.archive_paths.is_empty() && self.manifest_signers.is_empty())
         {
             "--archive and the signing of manifests need --role full".to_owned()
-        } else if self.role == Role::Reader
-            && (self.is_dry_run || self.is_full_rebuild && self.output.is_none())
-        {
-            "--role reader joins no slice, so it excludes --dry-run, and a rebuild without --output"
-                .to_owned()
+        } else if self.role == Role::Reader && self.is_full_rebuild && self.output.is_none() {
+            "--role reader keeps no slice, so a rebuild needs --output".to_owned().to_owned()
         } else if let Some(seed) = self.seeds.iter().find(|seed| !is_valid_seed(seed)) {
             format!("the peer address {seed:?} is not of the form host:port or [IPv6 address]:port")
         } else if let Some(address) =

@@ -6,8 +6,8 @@
 //! | Module | Contents |
 //! | --- | --- |
 //! | `api` | The HTTP API and the status page |
+//! | `history_check` | Whether the network has saved each epoch |
 //! | `node` | Start and stop |
-//! | `archive_check` | Whether the network has saved an archive |
 //! | `census` | A crawl of the network |
 //! | `port_mapping` | Keeps a port of the router forwarded |
 //! | `signer` | The thread that signs manifests |
@@ -44,7 +44,6 @@
 
 pub mod api;
 mod archive;
-mod archive_check;
 mod budget;
 pub mod census;
 mod clock;
@@ -60,6 +59,7 @@ mod first_hand;
 mod fork;
 mod handle;
 mod header_chain;
+mod history_check;
 mod hooks;
 mod import;
 mod machine_memory;
@@ -103,13 +103,16 @@ pub const VERSION: &str = env!("CARGO_PKG_VERSION");
 /// What this workspace's commands, test network, benchmarks and tests need. It may change in any release.
 #[doc(hidden)]
 pub mod internal {
-    pub use crate::archive_check::{ArchiveCheckConfig, ArchiveVerdict, check_archive};
     pub use crate::directory::{check_not_halted, record_detached_directory};
     pub use crate::epoch_collector::{EpochCollector, RawEpoch};
     pub use crate::executor::{
         Executor, ExecutorOptions, Report, create_channel_sink, load_stored_state, open_output,
     };
     pub use crate::fork::{ClearedHalt, clear_halt};
+    pub use crate::history_check::{
+        ArchiveReport, CheckConfig, CheckError, CheckProgress, CheckReport, Shortfall, check_archive,
+        check_network,
+    };
     pub use crate::import::{
         ArchiveReader, BlockRun, ImportConfig, ImportError, ImportInput, ImportProgress, ImportSummary,
         PipeRelay, RecordFault, Spool, StopFlag, import_blocks, import_blocks_until,

@@ -221,6 +221,8 @@ impl Store {
             &Request::RepairList { epoch } => {
                 Some(Payload::from_buffer(&encode_repair_list(list_repair_droplets(epoch))))
             }
+            // Only `cistern verify` asks for it, and no scenario runs that.
+            Request::DropletSample { .. } => None,
             &Request::DropletRange { epoch, droplet, ref range } => find_epoch(epoch, droplet)
                 .filter(|epoch| !range.is_empty() && range.end <= epoch.get_real_symbol_bytes())
                 .map(|epoch| epoch.encode_sample(droplet, range)),

@@ -15,7 +15,7 @@ pub(crate) mod rebuild;
 pub(crate) mod sign;
 pub(crate) mod status;
 pub(crate) mod verify;
-mod verify_archive;
+mod verify_history;
 pub(crate) mod verify_proof;
 
 use std::io::{self, Write};

@@ -7,10 +7,11 @@ use anyhow::{Context, Error, Result, ensure};
 use cistern_node::internal::{
     has_hidden_blocks, has_pending_copy, record_detached_directory, run_pending_copies,
 };
-use cistern_node::{NodeConfig, NodeError, NodeHandle, NodeHooks};
+use cistern_node::{NodeConfig, NodeError, NodeHandle, NodeHooks, Role};
 use cistern_protocol::JoinPlan;
 use cistern_store::{Store, StoreError};
 
+use crate::UsageError;
 use crate::options::{DEFAULT_LISTEN_ADDRESS, NodeOptions};
 use crate::progress::{format_plan, format_time_left};
 use crate::runner::{EPHEMERAL_API_ADDRESS, NodeRunner, wait_until};
@@ -28,6 +29,10 @@ const DRY_RUN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Prints the plan of the join, and fails if the slice cannot fit.
 fn print_plan(options: &NodeOptions, hooks: NodeHooks) -> Result<()> {
+    ensure!(
+        options.role != Some(Role::Reader),
+        UsageError("--role reader has no join for --dry-run to plan".into())
+    );
     let mut config = NodeConfig { is_dry_run: true, ..options.create_node_config()? };
     config.is_full_rebuild |= config.output.take().is_some();
     let runner = NodeRunner {

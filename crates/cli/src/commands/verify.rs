@@ -7,7 +7,7 @@ use cistern_store::file_system::{FileSystem, OsFileSystem};
 use cistern_store::{IntegrityReport, Store};
 use indicatif::MultiProgress;
 
-use super::verify_archive::{ArchiveOptions, verify_archive};
+use super::verify_history::{HistoryOptions, verify_history};
 use super::write_report;
 use crate::options::StoreSelection;
 
@@ -21,13 +21,13 @@ pub(crate) struct VerifyOptions {
     drop_damaged: bool,
 
     #[command(flatten)]
-    archive: ArchiveOptions,
+    history: HistoryOptions,
 }
 
 pub(crate) fn verify_data(options: VerifyOptions, progress_bars: &MultiProgress) -> Result<()> {
     let settings = options.store.load_options()?;
-    if !options.archive.inputs.is_empty() {
-        return verify_archive(options.archive, settings, progress_bars);
+    if options.history.is_selected() {
+        return verify_history(options.history, settings, progress_bars);
     }
     let (genesis, directory) = settings.load_genesis_and_directory()?;
     let (report, epoch_count) = {

@@ -27,3 +27,4 @@ mod signals;
 mod status_page;
 mod storage;
 mod support;
+mod verify_history;

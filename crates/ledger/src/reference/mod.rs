@@ -7,6 +7,7 @@
 //! ```
 
 mod builder;
+pub mod chunk_proof;
 mod range_proof;
 
 use std::ops::Range;

@@ -130,6 +130,17 @@ pub(super) fn read_response(context: &Context, request: Request) -> ReadResult {
             let hashes = context.store.read_attachment(epoch)?.filter(|hashes| !hashes.is_empty());
             Ok(hashes.filter(|_| slice == context.store.get_slice_id()).map(|hashes| hashes.to_vec().into()))
         }
+        Request::DropletSample { epoch, droplet, offset } => {
+            let hashes = context.store.read_attachment(epoch)?.filter(|hashes| !hashes.is_empty());
+            let payload = context.store.read_droplet(epoch, droplet, &context.pool)?;
+            Ok(hashes.zip(payload).and_then(|(hashes, payload)| {
+                Some(
+                    cistern_code::DropletSample::new(payload.len() as u64, offset)?
+                        .encode(&hashes, &payload)
+                        .into(),
+                )
+            }))
+        }
         Request::RepairList { epoch } => {
             Ok(Some(encode_repair_list(context.store.read_droplet_ids(epoch)?).into()))
         }

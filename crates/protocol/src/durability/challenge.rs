@@ -7,12 +7,13 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::time::Duration;
 
-use cistern_code::{Buffer, DropletId, SLICE_DROPLET_COUNT, SliceId};
+use cistern_code::{Buffer, DropletId, DropletSample, SLICE_DROPLET_COUNT, SliceId};
 use rand::RngExt;
 
 use crate::fetch::{Need, Peer, PendingRequest, Priority, Requester};
-use crate::peers::Peering;
+use crate::peers::{DROPLET_SAMPLES_CAPABILITY, Peering};
 use crate::saved_rule::Holder;
+use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
 use crate::state::holders::{VerifiedHolders, describe_claim, is_dialable, is_permanent};
 use crate::state::node::NodeState;
@@ -90,8 +91,11 @@ impl Challenge {
     ) {
         let Some(symbol_bytes) = self.symbol_bytes else { return };
         let (epoch, sample_bytes) = (self.epoch, SAMPLE_BYTES.min(symbol_bytes));
+        // A reader has no bodies to compare a range with, so its samples carry a proof against the manifest.
+        let needs_proof = node.config.role == Role::Reader;
         let claimants: Vec<_> = (fetcher.peers.iter())
             .filter(|&(source, peer)| self.needs_sample(peering, source, peer))
+            .filter(|&(source, _)| !needs_proof || peering.has_capability(source, DROPLET_SAMPLES_CAPABILITY))
             .map(|(source, peer)| {
                 (source, peer.info.key, peer.announcement.slice, is_dialable(peering, peer))
             })
@@ -104,9 +108,22 @@ impl Challenge {
             let request = self.requests.entry(slice).or_insert_with(|| {
                 let droplet = DropletId { slice, slot: fetcher.rng.random_range(0..SLICE_DROPLET_COUNT) };
                 let start = fetcher.rng.random_range(0..=symbol_bytes - sample_bytes);
+                if needs_proof {
+                    return Request::DropletSample {
+                        epoch,
+                        droplet,
+                        offset: fetcher.rng.random_range(0..symbol_bytes),
+                    };
+                }
                 Request::DropletRange { epoch, droplet, range: start..start + sample_bytes }
             });
-            let need = Need::new(Requester::Saving, Priority::Urgent, request.clone(), sample_bytes);
+            let byte_count = match *request {
+                Request::DropletSample { offset, .. } => {
+                    DropletSample::new(symbol_bytes, offset).map_or(0, |sample| sample.count_bytes())
+                }
+                _ => sample_bytes,
+            };
+            let need = Need::new(Requester::Saving, Priority::Urgent, request.clone(), byte_count);
             fetcher.get_engine(node, actions).fetch_from(need, source);
         }
     }
@@ -119,14 +136,18 @@ impl Challenge {
         payload: Buffer,
     ) {
         let source = pending.connection;
+        let (droplet, range) = match pending.request {
+            Request::DropletRange { droplet, ref range, .. } => (droplet, range.clone()),
+            Request::DropletSample { droplet, offset, .. } => (droplet, offset..offset + 1),
+            _ => return,
+        };
         // A response to an earlier challenge is no sample of this one.
-        if let Request::DropletRange { droplet, ref range, .. } = pending.request
-            && self.requests.get(&droplet.slice) == Some(&pending.request)
+        if self.requests.get(&droplet.slice) == Some(&pending.request)
             && let Entry::Vacant(entry) = self.responders.entry(source)
         {
             let holder = Holder { slice: droplet.slice, ..describe_claim(peering, peer) };
             entry.insert(is_current(peer, &holder).then_some((peer.info.key, holder)));
-            self.samples.push(Sample { source, droplet, range: range.clone(), payload });
+            self.samples.push(Sample { source, droplet, range, payload });
         }
     }
 

@@ -193,7 +193,7 @@ impl Saver {
         pending: &PendingRequest,
         payload: Buffer,
     ) {
-        if let Request::DropletRange { epoch, .. } = pending.request
+        if let Request::DropletRange { epoch, .. } | Request::DropletSample { epoch, .. } = pending.request
             && let Some((challenge, peer)) =
                 self.challenges.get_mut(&epoch).zip(fetcher.peers.get(pending.connection))
         {

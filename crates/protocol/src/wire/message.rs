@@ -209,6 +209,15 @@ pub enum Request {
         /// The epoch's index.
         epoch: u64,
     },
+    /// An encoded `DropletSample`, which a manifest verifies. Only a peer with `DROPLET_SAMPLES_CAPABILITY` gets this.
+    DropletSample {
+        /// The epoch's index.
+        epoch: u64,
+        /// A droplet of the server's slice.
+        droplet: DropletId,
+        /// Any byte of the sampled chunk.
+        offset: u64,
+    },
 }
 
 /// Why a request gets no data. No refusal is a lie.

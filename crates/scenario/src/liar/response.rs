@@ -142,6 +142,6 @@ impl Session {
 fn is_audit(request: &Request) -> bool {
     match request {
         Request::Droplet { droplet, .. } => droplet.slot == 0,
-        request => matches!(request, Request::DropletRange { .. }),
+        request => matches!(request, Request::DropletRange { .. } | Request::DropletSample { .. }),
     }
 }

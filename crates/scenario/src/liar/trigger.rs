@@ -39,7 +39,7 @@ pub(super) fn get_request_class(request: Option<&Request>) -> RequestClass {
         Some(Request::Droplet { .. } | Request::DropletHashes { .. } | Request::RepairList { .. }) => {
             RequestClass::Droplets
         }
-        Some(Request::DropletRange { .. }) => RequestClass::Audits,
+        Some(Request::DropletRange { .. } | Request::DropletSample { .. }) => RequestClass::Audits,
     }
 }
 

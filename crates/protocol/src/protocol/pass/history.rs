@@ -4,7 +4,7 @@ use crate::protocol::Protocol;
 
 impl Protocol {
     pub(super) fn poll_manifests(&mut self, is_review_due: bool) {
-        if self.is_reader() {
+        if self.is_reader() && !self.node.config.join.is_dry_run {
             return;
         }
         let Self { node, peering, fetcher, actions, .. } = self;

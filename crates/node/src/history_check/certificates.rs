@@ -1,25 +1,26 @@
 //! Checks that the network has saved a certificate of each block that has one in an archive.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use cistern_code::certificates::{HeightMask, get_interval, get_interval_heights};
 use cistern_protocol::{Event, Job, Outcome};
 use cistern_store::Store;
 
-use super::Challenger;
+use super::challenger::Challenger;
 use crate::clock::read_clocks;
 use crate::executor::certificates::run_store_job;
 
 impl Challenger<'_> {
-    /// Returns the first height below `end_height` whose certificate is in `store` and is not saved.
+    /// Returns the first of `heights` whose certificate is in `store` and is not saved.
     pub(super) async fn find_unsaved_certificate(
         &mut self,
         store: &Store,
-        end_height: u64,
+        heights: Range<u64>,
         stall_timeout: Duration,
     ) -> Option<u64> {
-        self.protocol.challenge_archived_certificates(list_certified_heights(store, end_height));
+        self.protocol.challenge_archived_certificates(list_certified_heights(store, heights));
         let (mut unsaved_height, mut progress_at) = (0, read_clocks(0).monotonic);
         loop {
             while let Some(action) = self.protocol.poll_action(read_clocks(0)) {
@@ -43,11 +44,11 @@ impl Challenger<'_> {
 }
 
 /// Checkpoints and handovers are left out, since every node has their certificates with its headers.
-fn list_certified_heights(store: &Store, end_height: u64) -> BTreeMap<u64, HeightMask> {
-    let masks = (0..=get_interval(end_height)).map(|interval| {
+fn list_certified_heights(store: &Store, checked_heights: Range<u64>) -> BTreeMap<u64, HeightMask> {
+    let masks = (get_interval(checked_heights.start)..=get_interval(checked_heights.end)).map(|interval| {
         let raw_heights = store.get_interval_summary(interval).raw_heights;
         let heights = get_interval_heights(interval)
-            .filter(|&height| height < end_height && raw_heights.contains(height));
+            .filter(|&height| checked_heights.contains(&height) && raw_heights.contains(height));
         (interval, HeightMask::from_iter(heights))
     });
     masks.filter(|(_, heights)| !heights.is_empty()).collect()

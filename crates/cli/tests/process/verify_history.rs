@@ -1,0 +1,105 @@
+//! `cistern verify --network`, and the ranges and resumption of `cistern verify --archive`.
+
+use cistern_ledger::CodingParameters;
+
+use crate::coverage::run_command;
+use crate::support::{RunningNode, TestChain, Workspace, wait_until};
+
+/// Three epochs of 256 blocks, and a tail.
+const BLOCK_COUNT: u64 = 780;
+const HOLDER_COUNT: u32 = 3;
+
+/// Imports the archive into each holder, and starts them. The first is the seed.
+fn start_network() -> (Workspace, Vec<RunningNode>) {
+    let coding = CodingParameters {
+        epoch_bytes: 16 << 20,
+        slice_count: 200,
+        min_saved_slices: 201,
+        ..Default::default()
+    };
+    let workspace = Workspace::from_chain(TestChain::with_coding(0, BLOCK_COUNT, coding));
+    workspace.write_file("archive", workspace.chain.encode_records(0..BLOCK_COUNT));
+    workspace.write_file(
+        "config.toml",
+        "genesis = 'genesis.toml'\nmin_saved_slices = 3\nmax_holders_per_subnet = 9",
+    );
+    let mut nodes: Vec<RunningNode> = Vec::new();
+    for slice in 0..HOLDER_COUNT {
+        let import =
+            format!("import --genesis genesis.toml --data-dir data{slice} --slice-id {slice} archive");
+        run_command(&workspace, &import, 0, "");
+        let seed = nodes.first().map(|seed| format!("--peer {}", seed.listen_address)).unwrap_or_default();
+        nodes.push(RunningNode::start(
+            workspace.create_node_command(&format!("node --data-dir data{slice} {seed}")),
+        ));
+    }
+    nodes[0].wait_for_status(|status| status["known_address_count"] == HOLDER_COUNT - 1);
+    (workspace, nodes)
+}
+
+#[test]
+fn network_is_safe_on_samples_that_match_the_manifests_and_at_risk_without_a_holder() {
+    let (workspace, mut nodes) = start_network();
+    let mut sign = format!("sign-manifests --genesis genesis.toml --api {} archive", nodes[0].api_address);
+    for (index, text) in workspace.chain.list_key_files().iter().enumerate() {
+        workspace.write_file(&format!("{index}.key"), text);
+        sign += &format!(" --key {index}.key");
+    }
+    run_command(&workspace, &sign, 0, "signed 3 epochs");
+    let verify = format!("verify --network --config config.toml --peer {}", nodes[0].listen_address);
+    assert_eq!(
+        run_command(&workspace, &format!("{verify} --from-epoch 1 --work-dir check"), 0, ""),
+        "safe: epochs 1 to 2 (heights 256 to 767) have at least 3 distinct slices\n\
+         basis: 2 of them rest on their manifests, and 0 were checked against the headers\n"
+    );
+    run_command(&workspace, &format!("{verify} --from-epoch 3"), 3, "not checked yet: epoch 3 is not sealed");
+    run_command(&workspace, &format!("{verify} --from-epoch 3 --until-epoch 2"), 2, "is below --from-epoch");
+
+    // A finished check leaves nothing to resume from.
+    nodes.pop();
+    let cause = "at risk: epoch 1 (heights 256 to 511) needs 3 distinct slices, and peers claim 2";
+    run_command(&workspace, &format!("{verify} --from-epoch 1 --work-dir check --timeout-s 3"), 3, cause);
+}
+
+#[test]
+fn archive_check_takes_a_range_continues_after_a_stall_and_resumes() {
+    let (workspace, mut nodes) = start_network();
+    let verify = format!("verify --config config.toml --peer {}", nodes[0].listen_address);
+    workspace.write_file("end", workspace.chain.encode_records(500..BLOCK_COUNT));
+    assert_eq!(
+        run_command(&workspace, &format!("{verify} --from-epoch 2 --archive end"), 0, ""),
+        "saved: heights 512 to 767 (1 sealed epochs) have at least 3 distinct slices\n\
+         keep: heights 768 to 779 are in no sealed epoch of the archive, and were not checked\n"
+    );
+    run_command(&workspace, &format!("{verify} --from-epoch 1 --archive end"), 1, "lacks blocks of epoch 1");
+
+    let restart_last_holder = |nodes: &mut Vec<RunningNode>, change_directory: &dyn Fn()| {
+        nodes.pop();
+        change_directory();
+        let arguments = format!("node --data-dir data2 --peer {}", nodes[0].listen_address);
+        nodes.push(RunningNode::start(workspace.create_node_command(&arguments)));
+        let key = nodes[2].get_status()["node_key"].take();
+        wait_until(|| {
+            nodes[0].get_json("/v1/peers").1["peers"]
+                .as_array()?
+                .iter()
+                .any(|peer| peer["key"] == key)
+                .then_some(())
+        });
+    };
+    let move_slice =
+        |from: &str, to: &str| std::fs::rename(workspace.get_path(from), workspace.get_path(to)).unwrap();
+    restart_last_holder(&mut nodes, &|| move_slice("data2/slices/0000000001.slice", "1.slice"));
+    let resumable = format!("{verify} --work-dir check --timeout-s 3 --archive archive");
+    run_command(
+        &workspace,
+        &resumable,
+        3,
+        "epoch 1 (heights 256 to 511) needs 3 distinct slices, and peers claim 2; proven are the epochs 0-0, 2-2",
+    );
+
+    restart_last_holder(&mut nodes, &|| move_slice("1.slice", "data2/slices/0000000001.slice"));
+    let text =
+        run_command(&workspace, &resumable, 0, "resuming a check that has proven the epochs {0..1, 2..3}");
+    assert!(text.starts_with("saved: heights 0 to 767 (3 sealed epochs)"), "{text}");
+}

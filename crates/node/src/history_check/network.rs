@@ -1,0 +1,180 @@
+//! Challenges holders without an archive: against manifests, and else by audits.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use cistern_code::{DropletSample, EpochLayout};
+use cistern_protocol::coverage::CoverageReport;
+use cistern_protocol::{ChallengeProgress, Role, SUBNET_CAP_CAUSE, Sample};
+use cistern_store::Store;
+use rangemap::RangeSet;
+use tokio::time::sleep;
+
+use super::challenger::{Challenger, Verdicts};
+use super::tracker::Tracker;
+use super::{
+    BATCH_EPOCH_COUNT, CheckConfig, CheckError, CheckProgress, CheckReport, Shortfall, create_runtime,
+};
+use crate::config::NodeConfig;
+use crate::directory::open_reader_directory;
+use crate::handle::NodeHandle;
+use crate::hooks::NodeHooks;
+use crate::node::Node;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The sync of manifests ends once none has arrived for this long. An epoch without one is audited.
+const MANIFEST_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Checks the sealed epochs of the range, up to the network's tip.
+///
+/// It blocks, and must not be called from within a tokio runtime.
+pub fn check_network(
+    config: &CheckConfig,
+    mut report_progress: impl FnMut(CheckProgress),
+) -> Result<CheckReport, CheckError> {
+    let (node, runtime) = (NodeConfig { role: Role::Reader, ..config.node.clone() }, create_runtime()?);
+    runtime.block_on(sync_headers(config, config.epochs.end, true))?;
+    let store = Arc::new(open_reader_directory(&node.data_directory, &node.genesis)?);
+    let mut tracker = Tracker::load(config, false, &mut report_progress);
+    tracker.extend_epochs(config.epochs.end, &store);
+    let epochs = tracker.get_epochs();
+    runtime.block_on(async {
+        let mut challenger = Challenger::new(&node, &store)?;
+        let manifest_epochs = &store.get_manifest_epochs() | &store.get_key_manifest_epochs();
+        for run in RangeSet::overlapping(&manifest_epochs, &epochs) {
+            let end_epoch = run.end.min(epochs.end);
+            for start in (run.start.max(epochs.start)..end_epoch).step_by(BATCH_EPOCH_COUNT as usize) {
+                if !tracker.has_given_up() {
+                    let batch = start..end_epoch.min(start + BATCH_EPOCH_COUNT);
+                    let check =
+                        |epoch, layout, samples: &[Sample]| check_samples(&store, epoch, layout, samples);
+                    challenger.prove_epochs(batch, &mut tracker, check).await?;
+                }
+            }
+        }
+        Ok::<_, CheckError>(())
+    })?;
+    // The node that audits opens the same directory.
+    drop(store);
+    tracker.clear_stalls();
+    if tracker.find_unsaved_epoch(&epochs).is_some() {
+        runtime.block_on(run_reader(node, async |node| audit_epochs(node, &mut tracker).await))?;
+    }
+    tracker.finish()
+}
+
+fn check_samples(
+    store: &Store,
+    epoch: u64,
+    layout: Arc<EpochLayout>,
+    samples: &[Sample],
+) -> Result<Verdicts, CheckError> {
+    let manifest = match store.read_manifest(epoch)? {
+        Some(manifest) => Some(manifest),
+        None => store.read_key_manifest(epoch)?.map(|manifest| manifest.get_manifest().clone()),
+    };
+    // Without verdicts, the epoch is left to an audit.
+    let Some((manifest, summary)) = manifest.zip(store.get_epoch(epoch)) else { return Ok(Vec::new()) };
+    let is_correct = |sample: &Sample| {
+        DropletSample::new(layout.get_symbol_bytes() as u64, sample.range.start)
+            .is_some_and(|expected| expected.verify(&manifest, &summary, sample.droplet, &sample.payload))
+    };
+    Ok(samples.iter().map(|sample| (sample.source, is_correct(sample))).collect())
+}
+
+/// Runs a node until `task` ends, and then until it has released its directory.
+async fn run_reader(
+    config: NodeConfig,
+    task: impl AsyncFnOnce(&NodeHandle) -> Result<(), CheckError>,
+) -> Result<(), CheckError> {
+    let node = Node::start(NodeConfig { role: Role::Reader, ..config }, NodeHooks::default()).await?;
+    let handle = node.get_handle();
+    let result = task(&handle).await;
+    handle.shutdown();
+    node.wait().await?;
+    result
+}
+
+/// Stores the headers of the epochs below `end_epoch`, or all up to a recent tip, and their manifests if `needs_manifests`.
+pub(super) async fn sync_headers(
+    config: &CheckConfig,
+    end_epoch: u64,
+    needs_manifests: bool,
+) -> Result<(), CheckError> {
+    let node = NodeConfig { is_dry_run: needs_manifests, ..config.node.clone() };
+    run_reader(node, async |node| {
+        wait_for_headers(node, end_epoch, config.stall_timeout).await?;
+        let (mut manifest_count, mut progress_at) = (0, Instant::now());
+        while needs_manifests && progress_at.elapsed() < MANIFEST_TIMEOUT {
+            let status = node.get_status().await?.protocol;
+            if status.manifest_epoch_count >= status.sealed_epoch_count {
+                break;
+            } else if std::mem::replace(&mut manifest_count, status.manifest_epoch_count) != manifest_count {
+                progress_at = Instant::now();
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    })
+    .await
+}
+
+async fn wait_for_headers(node: &NodeHandle, end_epoch: u64, timeout: Duration) -> Result<(), CheckError> {
+    let (mut header_height, mut progress_at) = (None, Instant::now());
+    loop {
+        let status = node.get_status().await?.protocol;
+        if status.sealed_epoch_count >= end_epoch || status.ready && !status.is_checking_tips {
+            return Ok(());
+        } else if std::mem::replace(&mut header_height, status.header_height) != header_height {
+            progress_at = Instant::now();
+        } else if progress_at.elapsed() >= timeout {
+            let cause = status.peering.last_seed_error.or(status.not_ready_reason).unwrap_or_default();
+            return Err(CheckError::MissingHeaders(format!(
+                "the peers have supplied {} sealed epochs, and no recent tip ({cause}); --until-epoch checks a chain that has halted",
+                status.sealed_epoch_count
+            )));
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+async fn audit_epochs(node: &NodeHandle, tracker: &mut Tracker<'_>) -> Result<(), CheckError> {
+    let mut epochs = tracker.get_epochs();
+    while let Some(epoch) = tracker.find_unsaved_epoch(&epochs).filter(|_| !tracker.has_given_up()) {
+        epochs.start = epoch + 1;
+        node.request_audit(Some(epoch)).await?;
+        while node.get_status().await?.protocol.coverage.is_auditing {
+            sleep(POLL_INTERVAL).await;
+        }
+        let report = node.get_coverage(epoch..epoch + 1).await?;
+        if report.rows.iter().any(|row| row.is_sampled && row.margin >= Some(0)) {
+            tracker.record_audited(epoch);
+        } else {
+            let seed_error = node.get_status().await?.protocol.peering.last_seed_error;
+            let summary = tracker.get_summary(epoch);
+            tracker.record_shortfall(Shortfall {
+                epoch: summary,
+                progress: describe_audit(epoch, &report),
+                seed_error,
+            });
+        }
+    }
+    Ok(())
+}
+
+fn describe_audit(epoch: u64, report: &CoverageReport) -> ChallengeProgress {
+    let audit = report.audit.as_ref().filter(|audit| audit.epoch == epoch);
+    let confirmed_slice_count = audit.map_or(0, |audit| audit.live_slice_count);
+    let margin = report.rows.first().and_then(|row| row.margin).filter(|_| audit.is_some());
+    ChallengeProgress {
+        claimed_slice_count: audit.map_or(0, |audit| audit.claimed_holder_count),
+        confirmed_slice_count,
+        required_slice_count: margin
+            .map_or(report.min_saved_slices, |margin| (i64::from(confirmed_slice_count) - margin) as u32),
+        is_limited_by_subnet_cap: report
+            .status
+            .coverage_alarm
+            .as_ref()
+            .is_some_and(|alarm| alarm.contains(SUBNET_CAP_CAUSE)),
+    }
+}

@@ -1,0 +1,191 @@
+//! Which epochs a check has proven, when it gives up, and the record from which it resumes.
+
+use std::io::{self, Write};
+use std::ops::Range;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use cistern_code::EpochSummary;
+use cistern_store::Store;
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+
+use super::{CheckConfig, CheckError, CheckProgress, CheckReport, Shortfall};
+use crate::clock::read_clocks;
+
+/// A [`CheckRecord`] in postcard, in the directory of the headers.
+const RECORD_FILE_NAME: &str = "unfinished-check";
+const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+/// Older proofs say too little about today's holders, of which 5% leave each day.
+const MAX_RECORD_AGE_MS: u64 = 86_400_000;
+/// After the first proof, a stall must last this many timeouts.
+const PROVEN_TIMEOUT_FACTOR: u32 = 3;
+/// After the first proof, a check ends at this many stalls in a row.
+const MAX_STALL_COUNT: u32 = 2;
+
+/// What a proof was checked against, and by which rule. Only a check of the same kind resumes a record.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct CheckKind {
+    has_archive: bool,
+    min_saved_slices: u32,
+    max_holders_per_subnet: u32,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct CheckRecord {
+    kind: CheckKind,
+    started_unix_ms: u64,
+    saved_epochs: RangeSet<u64>,
+    /// Those of `saved_epochs` that an audit has proven.
+    audited_epochs: RangeSet<u64>,
+}
+
+pub(super) struct Tracker<'a> {
+    record: CheckRecord,
+    directory: PathBuf,
+    saved_at: Instant,
+    /// The sealed epochs of the range, as far as they are known.
+    epochs: Range<u64>,
+    summaries: Vec<EpochSummary>,
+    progress: CheckProgress,
+    report_progress: &'a mut dyn FnMut(CheckProgress),
+    stall_timeout: Duration,
+    /// The stalls since the last proof.
+    stall_count: u32,
+    shortfall: Option<Shortfall>,
+}
+
+impl<'a> Tracker<'a> {
+    pub(super) fn load(
+        config: &CheckConfig,
+        has_archive: bool,
+        report_progress: &'a mut dyn FnMut(CheckProgress),
+    ) -> Self {
+        let kind = CheckKind {
+            has_archive,
+            min_saved_slices: config.node.genesis.coding.min_saved_slices,
+            max_holders_per_subnet: config.node.max_holders_per_subnet,
+        };
+        let (now_ms, directory) = (read_clocks(0).unix_ms, config.node.data_directory.clone());
+        let record = (std::fs::read(directory.join(RECORD_FILE_NAME)).ok())
+            .and_then(|bytes| postcard::from_bytes::<CheckRecord>(&bytes).ok())
+            .filter(|record| {
+                record.kind == kind && now_ms.abs_diff(record.started_unix_ms) < MAX_RECORD_AGE_MS
+            })
+            .inspect(|record| {
+                tracing::info!("resuming a check that has proven the epochs {:?}", record.saved_epochs)
+            });
+        Self {
+            record: record.unwrap_or(CheckRecord { kind, started_unix_ms: now_ms, ..CheckRecord::default() }),
+            saved_at: Instant::now(),
+            epochs: config.epochs.start..config.epochs.start,
+            summaries: Vec::new(),
+            directory,
+            progress: CheckProgress { saved_epoch_count: 0, proven_bytes: 0, remaining_bytes: 0 },
+            report_progress,
+            stall_timeout: config.stall_timeout,
+            stall_count: 0,
+            shortfall: None,
+        }
+    }
+
+    pub(super) fn get_epochs(&self) -> Range<u64> {
+        self.epochs.clone()
+    }
+
+    pub(super) fn get_heights(&self) -> Range<u64> {
+        let ends = self.summaries.first().zip(self.summaries.last());
+        ends.map_or(0..0, |(first, last)| first.first_height..last.last_height + 1)
+    }
+
+    pub(super) fn get_summary(&self, epoch: u64) -> EpochSummary {
+        self.summaries[(epoch - self.epochs.start) as usize]
+    }
+
+    /// Adds the sealed epochs of `store` below `end_epoch` to the check.
+    pub(super) fn extend_epochs(&mut self, end_epoch: u64, store: &Store) {
+        for epoch in (self.epochs.end..end_epoch).map_while(|epoch| store.get_epoch(epoch)) {
+            self.epochs.end += 1;
+            self.summaries.push(epoch);
+            match self.record.saved_epochs.contains(&epoch.index) {
+                true => self.progress.saved_epoch_count += 1,
+                false => self.progress.remaining_bytes += epoch.body_bytes,
+            }
+        }
+    }
+
+    pub(super) fn find_unsaved_epoch(&self, epochs: &Range<u64>) -> Option<u64> {
+        self.record.saved_epochs.gaps(epochs).next().map(|gap| gap.start)
+    }
+
+    pub(super) fn get_stall_timeout(&self) -> Duration {
+        self.stall_timeout * if self.progress.saved_epoch_count > 0 { PROVEN_TIMEOUT_FACTOR } else { 1 }
+    }
+
+    /// Whether further epochs would most likely stall too.
+    pub(super) fn has_given_up(&self) -> bool {
+        self.stall_count >= if self.progress.saved_epoch_count > 0 { MAX_STALL_COUNT } else { 1 }
+    }
+
+    /// Forgets the stalls, before another method takes the remaining epochs.
+    pub(super) fn clear_stalls(&mut self) {
+        (self.stall_count, self.shortfall) = (0, None);
+    }
+
+    pub(super) fn record_saved(&mut self, epoch: u64) {
+        if !self.record.saved_epochs.contains(&epoch) {
+            let body_bytes = self.get_summary(epoch).body_bytes;
+            self.record.saved_epochs.insert(epoch..epoch + 1);
+            self.stall_count = 0;
+            self.progress.saved_epoch_count += 1;
+            self.progress.proven_bytes += body_bytes;
+            self.progress.remaining_bytes -= body_bytes;
+            (self.report_progress)(self.progress);
+        }
+        if self.saved_at.elapsed() >= SAVE_INTERVAL {
+            self.saved_at = Instant::now();
+            _ = self.write_record(&self.record).inspect_err(|error| tracing::warn!("{error}"));
+        }
+    }
+
+    pub(super) fn record_audited(&mut self, epoch: u64) {
+        self.record.audited_epochs.insert(epoch..epoch + 1);
+        self.record_saved(epoch);
+    }
+
+    pub(super) fn record_shortfall(&mut self, shortfall: Shortfall) {
+        self.stall_count += 1;
+        self.shortfall.get_or_insert(shortfall);
+    }
+
+    fn write_record(&self, record: &CheckRecord) -> Result<(), CheckError> {
+        let write_file = || -> io::Result<()> {
+            let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
+            file.write_all(&postcard::to_vec(record).expect("the record always serializes"))?;
+            file.as_file().sync_all()?;
+            Ok(file.persist(self.directory.join(RECORD_FILE_NAME)).map(drop)?)
+        };
+        write_file().map_err(CheckError::Record)
+    }
+
+    /// A check that has proven all its epochs leaves an empty record, so that the next one challenges them again.
+    pub(super) fn finish(self) -> Result<CheckReport, CheckError> {
+        let empty_record = CheckRecord::default();
+        self.write_record(if self.shortfall.is_some() { &self.record } else { &empty_record })?;
+        let heights = self.get_heights();
+        let CheckRecord { kind, saved_epochs, audited_epochs, .. } = self.record;
+        let saved_epochs = &saved_epochs
+            & &RangeSet::from_iter(Some(self.epochs.clone()).filter(|epochs| !epochs.is_empty()));
+        let unaudited_epochs = saved_epochs.iter().flat_map(|epochs| audited_epochs.gaps(epochs));
+        Ok(CheckReport {
+            epochs: self.epochs,
+            heights,
+            manifest_epoch_count: unaudited_epochs
+                .filter(|_| !kind.has_archive)
+                .map(|gap| gap.end - gap.start)
+                .sum(),
+            saved_epochs,
+            shortfall: self.shortfall,
+        })
+    }
+}
