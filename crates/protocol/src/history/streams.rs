@@ -25,9 +25,9 @@ pub(super) const CHUNK_BYTES: u64 = 4 << 20;
 /// A consumer that takes longer for one delivery counts as slow until the end of that epoch.
 const SLOW_DELIVERY_TIME: Duration = Duration::from_secs(2);
 /// A stream that needs at most one block, or one part in this many of an epoch's blocks, does not rebuild it.
-const PARTIAL_READ_DIVISOR: u64 = 8;
+const PARTIAL_READ_DIVISOR: u64 = 3;
 /// It does rebuild it if a partial read finds that those blocks lie in over one part in this many of the symbols.
-const LARGE_PORTION_DIVISOR: u64 = 4;
+const LARGE_PORTION_DIVISOR: u64 = 3;
 
 /// What one stream needs of the sealed epochs.
 #[derive(Debug)]
