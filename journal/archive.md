@@ -104,3 +104,25 @@ exited 0, and no honest node was banned. The host was contended in the first two
 
 The scenario first killed 180 volunteers beside its 150 liars, which is 73% of the nodes and not 40%. Its one simulation at full size had
 no newcomer ready 30 s later, and was stopped. In the simulator a slice joiner's progress was always 0, so the archive never died there.
+
+## As built: files
+
+The node never changes the files, and verifies what it reads from them. A restart reads only the last epoch that it had
+indexed, and everything from the first file whose size or modification time differs.
+
+| Fault | At the start | While it runs |
+| --- | --- | --- |
+| A file is missing, torn, changed or of another chain, or leaves a gap | Exit 1, with the file and any offset and height | `local_error` names the file. The epoch is not offered until it is readable again. |
+| The last blocks have no certificate | They are left out, with a warning | |
+
+## As built: costs
+
+A *pass* reads one epoch, and encodes the slices of all volunteers that are at it or just before it.
+
+| Resource | Use |
+| --- | --- |
+| Uplink | One slice for each volunteer: 49 TB for 300 volunteers and 14 TB |
+| Disk space | That of any node, and all certificates until the network has saved them |
+| Disk reads | Each epoch once to index, to sign and to challenge it. One pass if the volunteers keep pace, and [more](archive.md) if not. |
+| Memory | Three quarters of what signing leaves of `--memory-limit`. With default epochs, 400 MB of that plus 10 MB for each volunteer avoid extra passes. |
+| One peer | Subnets take turns to choose the next pass. Each gets three, then one for every four droplets that it downloads, plus one in 10 s. |

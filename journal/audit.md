@@ -56,3 +56,51 @@ one, and is never used to delete data.
 A crowd of newcomers makes honest holders refuse as busy. Counting them as missing would start repairs when the
 network can least serve them. Counting them as live would let a liar pass by refusing. An audit therefore leaves them
 out, and is discarded if they outnumber the holders that passed, which a third of the peers cannot cause.
+
+## As built: thresholds and verdicts
+
+History survives churn because every new node mints or copies a slice. Nodes also audit how many distinct slices are
+live; `cistern coverage` shows the result. The thresholds scale with `min_saved_slices`:
+
+| Slices | Effect |
+| --- | --- |
+| 260 | The audit of a [saved](../docs/durability.md) epoch stops counting. |
+| Under 240, or not saved | Alarm, and [repair](repair.md#as-built-repair) if the history was once saved. |
+| Under 200 | The 60% guarantee ends. |
+
+A rebuild needs at least 86 slices, or 69 after repair.
+
+`coverage_verdict` in the status applies the [rule](../docs/durability.md#the-rule) of `cistern verify` to the least covered epoch. A dialable
+node counts its own slice, as its peers do.
+
+| Verdict | Meaning |
+| --- | --- |
+| safe | Enough holders passed the latest audit. An alarm may still warn of a thin margin. |
+| at risk | Too few holders exist, or too few passed three audits in a row. |
+| not checked yet | No audit has been conclusive since the start. `cistern coverage --audit` runs one. |
+
+## As built: the audit
+
+A node audits one random epoch every `--audit-interval-s`, and soon after an import or a join, to set `saved_height`. It
+asks each holder for a random droplet that a [partial peel](historic-reads.md#as-built-a-partial-read) can verify. A response that takes over 10 s, and over four
+times the median, is late. Busy or late holders are not counted as live, and one audit raises no alarm for them. Three audits in a row that
+verify fewer than 240 slices do, if they span 3 minutes and none reached its timeout; they run an eighth of the interval
+apart. That timeout is 15 minutes, and doubles up to 4 hours after each audit that reaches it with fewer slices.
+For 10 minutes a host counts as late if it accepts a connection and then times out, and so does any dial that times out
+while the node's own link is saturated. Loaded holders postpone the audit after a join; periodic audits and repairs get a fair share of their uplinks.
+
+A periodic audit that ends under 240 slices with its connections in use replaces the holders that gave no sample, up to twice.
+
+Only 240 verified slices end the alarm of an audit; busy holders do not.
+A node with an alarm audits again, with a backoff, once its known peers claim enough slices. Audits and repairs wait while the node
+fetches history, but not for an unavailable epoch or a client that has stopped reading. A requested audit that such a fetch
+interrupts is repeated after it, and a periodic one after about an eighth of the interval. A read that rebuilds its epoch only
+pauses an audit, unless that rebuild stalls for 3 s.
+
+An audit marks only its own epoch as saved. The others are *estimated* from the holders that passed, for the alarm and `coverage_margin`.
+With up to 16 unproven epochs, a node audits each in turn. With more it does not, since an audit downloads 0.4 epochs. After an import or
+a join of a long history, `saved_height` therefore stays null or low, and only [`cistern verify`](../docs/monitoring.md#verifying-every-epoch) proves every epoch. Estimates are in
+memory only.
+
+An audit misses losses confined to other epochs (monitor many nodes), holders that drop only high-degree droplets or
+fetch them from others, and most holders of a network under 50 nodes.

@@ -31,3 +31,21 @@ false one would always cause such a difference among honest holders. No peer is 
 `scenarios/slice-join-certificates.toml`, one run on processes, with 4 saturated cores and the dev profile. Its 8 joiners moved 1.07
 times what they kept at the median, and 1.12 at worst. They verified 0.46% of the certificates, nearly all of them checkpoints, in 1.6 CPU s
 each. History ends on an interval there; up to 255 further certificates of the tail would add 1.6% at that size, and 0.004% at 14 TB.
+
+## As built: signed roots
+
+A node with a [manifest key](../docs/manifests.md) signs the root of each interval that it has verified and pruned to one shard. For a node
+that holds nothing of the interval, an attested root replaces the proof.
+
+| The node | Gets | Verifies |
+| --- | --- | --- |
+| A slice joiner | One shard, from a holder of its slice id | Its Merkle path. It decodes one bundle in 512, and checks those signatures. |
+| One that no such holder serves, or a full rebuild | 64 to 96 shards, of which it encodes its own | Every signature |
+
+A shard's index is congruent to the slice id, modulo the lesser of `slice_count` and 1,024, so copies stay as distinct as slices. Shards
+that 0.2.0 pruned have random indices: the first joiner of each id decodes those, and later ones copy from it. With under 768 symbols
+or over 1,024 ids for each 768, no shard is copied.
+
+`copied_certificate_count` in the status has the certificates whose signatures the node has not checked. Every read checks them,
+and `--verify-history` and `--join rebuild` check all. A false bundle [disables the keys](manifest-keys.md#as-built-blame) that signed it, and bans no peer.
+A node that lacks the signed root disconnects the senders that claim signed roots, and bans the others.

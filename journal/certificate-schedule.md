@@ -43,3 +43,35 @@ The genesis file declares which heights have a certificate. A block waits for th
 It had no optional certificates. With `certificate_interval` it now stores them as runs of heights, liars strip them from header
 batches, and a delivery without a scheduled one is a violation. Half of the fuzzer's fault cases certify every block. It codes
 none, so shards are tested on processes and in the protocol harness.
+
+## As built: blocks without a certificate
+
+A block that lacks its scheduled certificate is unavailable: after 5 s if no peer claims it, and otherwise after 35 s in which no
+awaited certificate has arrived, or when the search for its shards has failed. A read then answers 503, `rebuild` exits 3 at its
+timeout, and the output of `node` keeps waiting. Neither command continues an output file that lacks such a certificate. Each
+exits 1, names the offset at which to truncate the file, and leaves it unchanged.
+
+`--allow-missing-certificates` delivers blocks with the certificates that the node has, and continues any such file.
+
+## As built: without a schedule
+
+Every block then needs a certificate, which suits a ledger that certifies each one. The nodes of any other ledger still accept,
+follow, store, serve and prune, and keep each certificate that they get. They return a block that has none only if they know it
+*first-hand*:
+
+- It was posted or imported to that node.
+- Its data directory held the block before the upgrade from 0.2.0 or earlier. The node may have been joining, so this counts from
+  the first time that no peer claims more certificates, and every seed has announced the blocks with no more. No timeout or vote
+  replaces an answer, so remove retired seeds from `--peer`. A node without `--peer` whose address book records no seed needs none.
+  This rule has an [open bug](../docs/known-issues.md#wrong-answers).
+
+Any other such block is unavailable, with a message that names the remedies. `next_height` covers only certificates that the node
+was given, and `saved_height` none. `history_verification` is `incomplete` while most dialable peers claim more certificates, and
+while a minority's claim is under 25 s old or keeps yielding some.
+
+## As built: limits
+
+- A block can have several valid certificates. The network keeps at least one, and nodes may return different ones.
+- Whoever alone holds a scheduled certificate can withhold its block.
+- A damaged record of an output file cannot be repaired in place if it had an unscheduled certificate. Truncate the file there.
+- Nodes of 0.2.0 deliver a block once most peers deny its certificate. A node with a schedule claims those that it still lacks.

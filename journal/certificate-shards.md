@@ -60,3 +60,64 @@ One run of each script, on 4 cores with the dev profile. The earlier figures are
 
 With 230 holders of this build, the set-up of the second script timed out twice on saturated cores, where release builds of 0.2.0 started. The
 cause was not found. Besides the profile, one suspect is that each response polls eight fetches over all peers, where it polled one survey.
+
+## As built: shards
+
+A node keeps [certificates](../docs/certificates.md) by *interval* of 256 heights.
+
+| An interval's certificates | A node keeps |
+| --- | --- |
+| fit under the storage cap | All of them. [Repair droplets](../docs/monitoring.md#coverage) leave space for scheduled ones that are still missing. |
+| exceed it | One Reed-Solomon shard of their *bundle*, of which any 64 recover all. Until the bundle is saved, it keeps all too: `unsaved_certificate_bytes`. |
+
+## As built: saving and pruning
+
+A bundle is saved once the peers that send a shard of its Merkle root satisfy the [rule for epochs](../docs/durability.md), are most of
+the *witnesses*, and keep 64 distinct shards after any 40% loss. A witness is a dialable peer that holds the blocks and is not
+catching up. `verify --archive` applies that rule to each certificate of the archive's sealed epochs.
+
+A node replaces certificates by a shard only after it has made that proof itself. It starts to prune once
+`unsaved_certificate_bytes` exceeds 256 KiB. Without a [signed root](bundle-roots.md#as-built-signed-roots), a joiner decodes and verifies each bundle, stores it raw,
+and then prunes it like any other node. In a network that has shrunk below the rule, it therefore keeps all those certificates.
+
+- A block can have several valid certificates. If a proof fails beside other roots, the node fetches its peers' certificates, and
+  keeps the longest and then the least of each block. So all nodes reach one bundle.
+- Certificates that arrive later form a further bundle. Instead of pruning for a fifth bundle of an interval, nodes decode the
+  others, and keep all certificates and the old shards until one merged bundle is saved. Where most witnesses have pruned a fifth
+  already, the bundles stay separate. A read uses any number of bundles.
+
+## As built: fetching
+
+Each interval has its own fetch, so one that fails delays no other. Peers are drawn by subnet, and shards that decode to valid
+certificates beat any number of false ones.
+
+| Purpose | Starts when | Peers asked |
+| --- | --- | --- |
+| Read | A stream needs a certificate that is pruned, or is missing and claimed as a shard | 96, and one more for each that fails |
+| Adoption | A scheduled certificate is missing, and a peer claims a shard of its interval | The same |
+| Verification | The node samples or verifies a copy, or its key must sign one | The same |
+| Proof | The node prunes, or runs `verify --archive` | All |
+| Audit | 20 s after a start, and with each [audit](../docs/monitoring.md#coverage) of an epoch: one random pruned interval | All |
+
+Up to 16 reads and 8 other fetches run at a time. After about 10 s without success, a fetch also asks three peers that hold the
+certificates raw. It fails once no further subnet has sent a shard for that long. A block is not reported unavailable until 8 s
+after its own fetch has failed. Where at most 40% of the witnesses claim more certificates, a failed adoption is repeated after
+15 s, and twice as late each further time, up to 30 minutes.
+
+An audit finds the node's shard useless if fewer than 64 peers hold the same bundle, or over 40% of the witnesses hold its
+certificates in another form. The node then stores them raw again, from any peers that can supply them, and each restored interval
+makes it audit eight more. So one `import` or POST restores lost certificates on the nodes that reach it; `POST /v1/audits` starts
+that at once.
+
+## As built: limits
+
+- Reading a coded certificate takes 64 peers. A proof takes a shard from each of up to 400, which is about six times the bundle.
+- Only pruned intervals have a signed root. A newcomer downloads and verifies the certificates of all others: those that fit under the
+  cap, and all of them while a network starts from its archive.
+- All fetches together keep up to 18 MiB and a 32nd of `--memory-limit` of shards. Beyond that the node drops the data of the
+  bundles with the fewest holders, and requests it again once one of them is to be decoded.
+- Under `--download-limit`, one subnet for each 2 KB/s is asked at a time. One that drips keeps its turn for as long as 1.5 shards
+  take at that rate.
+- Liars that send forged shards can delay the report of an unavailable block by 10 s for each of their subnets.
+- Certificates of over 64 KB each are never pruned. A shard alone exceeds the cap where certificates are over a tenth to a fifth of
+  the body bytes.

@@ -53,3 +53,63 @@ After the changes, its 94 cases of damage and 42 of repeated POSTs pass.
 - Damage that nothing has read is unknown. Headers are checked at 16,384 a second after a start, and then by the scrub.
 - A file that is lost together with `blobs/holdings`, or before a migrated directory first syncs, may go unreported.
 - Intact blocks after a damaged header get 503 too, since the protocol delivers only from a gapless chain.
+
+## As built: damage
+
+Every read verifies a checksum, and a scrub reads the rest at 512 KiB/s, the headers first. A second scrub reads only the
+unsaved raw bodies. Once a ledger has posted to the node, it reads 8 MiB/s of those in the page cache. It then also reads 512 KiB/s with `O_DIRECT`, and rewrites those
+that only the page cache has intact. A loss survives a restart, and `verify` lists
+it until the data is stored again. Damaged data is no longer offered, and is fetched or encoded
+again. An unreadable file is never deleted or truncated, and is used again once readable. That can leave files named
+`<name>.1`; **do not delete them**. A raw log that was truncated or has a damaged frame header also continues in such a
+file. Its dead bytes are freed once every body of the sealed epoch is durable and has been read back. The scrub
+punches a hole for a damaged payload once its replacement is durable; `stored_bytes` still counts the hole.
+
+| Damage in | Costs |
+| --- | --- |
+| A slice file | That file, also if its id is not the majority's or `--slice-id` |
+| A log's payload | One segment or body |
+| A frame header | The rest of a pack, or one body. Nothing if the node that has the file open finds it. |
+| `headers/tip`, also an intact older one | The headers after the last checkpoint, or from a damaged frame on, and their certificates. A running node writes it again at its next sync. |
+| A certificate file | The certificates that no longer verify |
+| A certificate file and `certificate-summaries` | Every certificate that the interval may have had. Without a schedule, that is one for each block. |
+| `headers/epochs` and a segment | All later headers, until the first start after that segment is restored |
+| `headers/epochs`, `format`, a directory listing, two copies of the superblock | Nothing |
+| `identity.key` | The identity |
+
+A file that cannot be renamed is reported in `local_error`, and needs `fsck`. So is a file system call in the data directory
+or on an output file that has not returned for 30 s, which needs a check of the disk. The cause of a refused POST stays there
+until a POST of blocks succeeds, or the node can write, and can allocate twice the request.
+
+A subdirectory that vanishes is created again, and its files count as damaged.
+
+## As built: what clients see
+
+`local_error` names each of these until peers or [the ledger](../docs/http-api.md#submitting-blocks) restore the blocks, or the
+disk returns. Only with the last two can the node be ready.
+
+| Fault | Reads that get 503 | `POST /v1/blocks` |
+| --- | --- | --- |
+| Damaged headers | From the damage to the tip | `next_height` is at most the first damaged height |
+| A lost tip, or hidden blocks that could not be copied | All beyond the remaining headers | The same |
+| The directory is not at its path | None because of this alone | 503 |
+| A header cannot be synced for a delivery | Those whose headers are not durable | 503 |
+| The disk fails every read | All | 503 |
+| Damaged or deleted bodies of an unsaved epoch | Those that no peer supplies | `next_height` returns to them, whatever peers offer |
+| Damaged or deleted certificates | Their blocks, except with `--allow-missing-certificates` | `next_height` returns to them. A block that is posted without one is no longer withheld. |
+
+A height above the tip gets 404 only from a node that has been ready since its start. Any other may be on a replaced or outdated disk, and answers 503.
+
+A stream that is already open waits about 4 s at such a block, and is then aborted. The disk is probed by an uncached read
+every 10 s and before each 200 of a POST. A repeated POST reads back what it confirms, and repairs whatever would hide it
+from the next start. Once a body is found damaged, the next POST reads all of its epoch.
+
+## As built: limits
+
+- Damage is found when it is read. Until then `next_height` skips a decayed body: for up to 4 minutes with 2 GB of unsaved bodies in
+  the page cache, an hour with 2 GB that only the device has, and longer if the page cache hides it on a file system without `O_DIRECT`. Post each block to two or three nodes.
+- Headers that were lost before the upgrade to 0.3.0 have no recorded id. Another branch is refused at the first surviving body, certificate or id
+  that it contradicts, unless it is pinned. Where nothing has survived, the node takes any certified branch, as a new node does.
+- Blocks that only a [covered directory](../docs/recovering.md#mounts) has stay there if the node has stopped, or ends before the volume can take them.
+
+[The journal](superblock.md#limits) says why. Directories of 43f87ef and 0.1.0 also have [open bugs](../docs/known-issues.md#lost-data).

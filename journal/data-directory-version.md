@@ -18,3 +18,14 @@ These were compared by argument.
 
 An atomic replacement needs a free block, and a node must start on a full disk. If it fails, `format` is overwritten in
 place; the other three records identify the directory if that write is torn.
+
+## As built: versions
+
+The directory has version 3. Every command that writes migrates one of version 1 or 2, and `verify` reads it unchanged. The migration
+replaces `format`, writes the superblock, and then removes `state` and the `holdings` records. It moves no blocks, and the next start
+completes an interrupted one. On a full disk the node starts, serves and prunes, and finishes the migration once it has space.
+Earlier releases refuse a migrated directory.
+
+Commits 9c8b573 and 43f87ef kept no list of their files. Their directories must hold each unsaved epoch from the oldest raw one on, and
+every certificate file if a schedule is declared or the remaining files certify every block. An earlier epoch may have been imported
+or deleted, so `next_height` returns to it until it is stored or found saved.

@@ -50,3 +50,30 @@ The next start could not reach those frames and copied them to a new file, which
   test that fails each file in turn found this.
 - With a dead device, `local_error` appeared only for 5 s after each scrub. The store now remembers the failure, and
   probes the device until it ends.
+
+## As built: mounts
+
+While its disk is absent, a node reports `local_error` or closes its ports, and counts nothing as lost. It reopens a data
+directory that is mounted at its path; `rebuild` and a node with `--output` exit 1 instead.
+
+The running node then copies the headers, certificates, raw bodies and manifests of the hidden directory to the mounted one, and
+its slices if that has the same slice id. It is down during the copy. What it cannot copy counts as lost, also after a restart.
+A volume with another branch of a fork [halts](../docs/recovering.md#a-certified-fork) the node, also if only its pin shows that. The pin
+of the hidden directory is copied too.
+
+If the volume is full, read-only or of another genesis, the process keeps the hidden directory open. **Free space, run `mount -o remount,rw` or
+replace the volume, and do not stop the node:** it restarts by itself to repeat the copy, and doubles a delay of 2 s after each attempt. It waits with
+closed ports if it cannot open the volume or has `--output`. A stop makes a last attempt, and exits 1 if blocks stay hidden.
+
+After an unmount of that volume, the node runs in its first directory again. With `--output` it waits for the next mount instead; restart it if none
+follows.
+
+If the volume has no data directory, the node creates one with its slice id. A node with pruned epochs reports `local_error`
+instead while the volume lacks room for everything, and moves to it only when it stops.
+
+A volume that covers the directory of a stopped node is a replaced disk: the node catches up from its peers or its ledger. The hidden
+directory is unchanged, and returns after an unmount. `RequiresMountsFor=` in the systemd unit prevents this. Also, `node`, `rebuild` and `import`
+exit 1 instead of creating a data directory at or below a mount point of `/etc/fstab` that is not mounted and contains no file.
+
+A late mount of a subdirectory, such as `raw/`, is handled in the same way, unless it covers a mount of another device.
+A file system that turns read-only still supplies its blocks.

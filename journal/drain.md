@@ -53,3 +53,41 @@ A third of busy or silent holders among 13 or 31 caused no fetch.
 - A challenge shows possession at one time. A successor can delete the data later. One of 0.2.0 can lose its last minute of bodies in a power loss.
 - A 0.2.0 peer keeps a sample for the 30 s of its challenge, also if the sender has begun to leave since. That is an ordinary departure
   just after a proof, which the 40% covers.
+
+## As built: the drain
+
+The node is durably marked as leaving, also across restarts. It is not ready, answers `POST /v1/blocks` with 503, and counts as nobody's holder or
+successor. Of two nodes that drain to each other, at most one therefore succeeds.
+
+It seeks a new proof for each raw epoch. The successors fetch the other epochs, the unsealed tail and the raw certificates. Once they announce the
+bodies, the node stops serving its peers and reads the data back. A successor counts only while it stays connected.
+
+| Successors | Who must pass | What each sends back |
+| --- | --- | --- |
+| Up to 16 named ones | All | Everything |
+| None named | Most of the known peers, also counting those that are down, or 16 dialed subnets and more if some fail | A sample of a few MB |
+
+Name successors in a small network, where retired nodes soon outnumber the others. A successor syncs its disk before it sends anything back.
+A node of 0.2.0 can be a successor, but syncs only once a minute, so wait that long before you delete the directory. It does not fetch an
+epoch that it once found saved.
+
+| The successor | What to do |
+| --- | --- |
+| `is not connected` | Name its `--listen` address, and make that port reachable. |
+| `is no successor` | Name a node that stays, and runs 0.2.0 or later. |
+| `lacks N bodies`, and N does not fall | Check its `tail_alarm` and its disk space. |
+| `has yet to send back ...` | Wait. It is uploading, or still fetches certificates. |
+
+## As built: slices
+
+The node's slice needs no successor for an epoch that it holds raw, or has found saved. A drain starts an [audit](../docs/monitoring.md#coverage), whose estimate
+for the other epochs counts too. Such a departure is one of the 40%, so watch `coverage_margin` if the network shrinks.
+
+For any other epoch, as after an `import` on too few nodes, a named successor must have the same slice id, and send all those slices back:
+
+1. Read `slice_id` from the node's status.
+2. Start the replacement with that `--slice-id`. In a network of under 86 slices, `import` the archive with that id first.
+3. Name it as a `--successor`.
+
+Repair droplets are not handed over. A drain does not protect unsaved history against nodes that fail, so keep the archive until
+`verify --archive` exits 0.

@@ -52,3 +52,19 @@ The comparison alone leaves four races, which are closed as follows.
   failed: a tip above the local one cannot be compared yet, and a newcomer still exited 0 in 4 of 16 runs. Waiting for the
   headers would idle every peer during header sync. So the ban waits instead, for one header at a height that both have.
 - `rebuild` could finish first. It waits for the answer, but at most 3 s, since a liar can claim any tip.
+
+## As built: the halt
+
+If the validators certify a header that conflicts with a held one, the node exits 1, and later starts exit 2 until a block is pinned.
+Send `fork-evidence` from the data directory to the validators. If they keep the chain marked `held`, run this:
+
+```sh
+cistern clear-fork --genesis genesis.toml --data-dir data
+```
+
+It pins the held block at the conflict, or the one that `--pin HEIGHT:ID` names. If the validators keep the other chain, use a new
+directory, and pin one of its blocks in the [genesis file](../docs/ledger-formats.md#genesis-file).
+
+A node compares each peer's tip with its own chain, and asks for a header before it bans a peer that differs. `rebuild` waits up to
+30 s for that header before it exits 0. A halted node sends its headers to the other branch, and serves for 3 s, or for up to 30 s until
+those peers have halted too.

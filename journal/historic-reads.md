@@ -100,3 +100,61 @@ The weight was dropped because any client could claim it, for any number of requ
 
 The target of 5 s at the median is missed. A false droplet shows only when its neighbors are verified, so a lie costs a further round of
 about 2.5 s, whatever the priority at the holder. Manifests would show it on arrival; that was not built.
+
+## As built: reads and streams
+
+A node holds 1.2% of sealed history, so it fetches what a consumer asks for from its peers. It has two ways to do so.
+
+| The consumer needs | The node | Download |
+| --- | --- | --- |
+| one block, or up to a third of an epoch's blocks and of its bytes | reads only the droplets that those blocks depend on | about twice the blocks' bytes |
+| more of an epoch | [rebuilds](../docs/architecture.md#a-rebuild) the epoch, and the next ones while memory is free | the epoch's bytes |
+
+## As built: a partial read
+
+1. The epoch's headers tell which symbols hold the block. A 2 MB block lies in 8 or 9. A stream reads about 4 MiB at a time.
+2. The node plans over every slice in its address book, its own slice and its cached symbols. Most symbols are the
+   plain first droplet of some known peer, and most others take two droplets.
+3. It dials the holders, also those of the next best plan, and requests all droplets at once. Each is verified as soon as
+   its other neighbors are, so a false one bans only its sender.
+4. After a lie, a refusal or a late response, it plans again. A read that is late prefers proven peers to fewer bytes.
+   While a third of its peers are loaded and its own link is not, it does so from the start, and keeps a second plan requested,
+   within 64 requests.
+   Until a request times out, it is replaced only while that leaves at most 32 requests, or twice as many as waiting needs.
+   A plan omits a holder whose last dial failed, or whose dial has taken 2 s and four typical latencies.
+5. If peeling cannot reach the block, or verifies nothing for 30 s plus the timeout of a droplet, it rebuilds the epoch. If
+   that fails too, the block is unavailable.
+
+Reads and [repair](repair.md#as-built-repair) in one epoch share one plan, and take turns if it exceeds their memory. An
+[audit](../docs/monitoring.md#coverage) of that epoch shares their verified symbols. The fewer slices a network has, the more droplets a block depends on.
+
+Verified symbols stay in a cache that evicts the least recently used. The cache and the droplets in flight share a
+32nd of `--memory-limit`, plus about a fifth of it while no epoch is rebuilt. An audited epoch keeps its symbols beyond that
+until the audit ends: in half of the memory that whole epochs leave free, and the rest in a scratch file. They stay in memory if the
+disk is full. A repair that needs a whole epoch decodes it on disk if a paused output has the memory.
+
+## As built: sharing a node
+
+Memory for whole epochs goes out in this order, until none is left:
+
+1. An epoch whose symbols a slice write still needs, and the next epoch of the node's own `--output`.
+2. An epoch in which a partial read has failed. If the output leaves no memory for one, it is decoded on disk.
+3. The next epoch whose slice the node lacks. It waits for a stream that is about to rebuild it, unless most of it is raw.
+4. The next epoch of each stream, oldest stream first.
+5. Later epochs of the streams, nearest first, and then later slices.
+6. Epochs that are already in memory for a slow consumer.
+
+A stream whose next epoch gets no memory continues by partial reads, so it waits for no other consumer. If those fail, it takes
+turns with the other claims of 2 and with the first missing slice, one epoch each, the longest waiting first. A node rebuilds
+at most 16 epochs at once, and opens no lookahead while two complete ones wait. Neither limit keeps a stream from its next epoch.
+
+A consumer is slow if it takes over 2 s for a delivery of about 4 MiB. Until the end of that epoch it gets no new
+lookahead, may lose its memory to others, and does not delay pruning. A stuck one keeps about 8 MiB.
+
+The node's own `--output` keeps its current epoch however slow it is. The slices of the epochs ahead of it wait too,
+since fetching them first would download history twice. The output takes a decoded epoch once its slice is written, or at once while
+such writes fail, so a crash loses no slice of an epoch that the output has.
+
+A missing slice also waits for a stream that is about to rebuild its epoch, if that stream is fewer epochs away than remain up to the tip.
+
+The number of open streams and reads is [limited](../docs/http-api.md#limits), in the library too.

@@ -27,3 +27,15 @@ round trips. With 50 dialable and 150 undialable nodes that start together, a ne
 of nodes that have left, and those that 0.2.0 forwards.
 
 A retraction of the record was rejected, since it would have to reach every book that the record has reached.
+
+## As built: connections
+
+- A node keeps few outbound connections at the tip, and hundreds for history. It rotates them, so partitions merge.
+- A follower that is two bodies behind dials 24 peers for the next 2 minutes. Trimming keeps those that last supplied data.
+- Dials are shared among the sources of addresses, and retried indefinitely with backoff.
+- Another protocol version or genesis is refused; `dropped_peers` names the difference.
+- A node has 320 inbound slots. Once they are full, half are protected: one peer of each subnet, the most useful and oldest first. The
+  others are leases of 30 s. A new peer takes an expired lease, or one of a subnet that has two more than its own. Otherwise one peer a
+  second is admitted, and the others get their addresses and dial again after 4 to 8 s. A peer that runs 0.2.0 is always admitted.
+- `--max-connections` bounds all connections and dials, of which inbound and introduced peers get two fifths.
+- A ban applies to the key until a restart, and to its socket address for an hour.

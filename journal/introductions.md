@@ -40,3 +40,38 @@ to an introduced peer when that joins. These two were not measured apart.
 `checks/run routers`, on Linux with nftables and with half of the public nodes at 43f87ef, first build: two homes connected after 22
 and 25 s. Behind `masquerade fully-random`, two attempts cost 10 SYNs and logged no warning. The check first counted 58, since it
 included ordinary dials to the record that a node advertises before its dial-backs fail.
+
+## As built: introductions
+
+A dialable peer of two nodes introduces them, so that undialable uplinks serve too. If one side is dialable, the other dials it.
+Otherwise both connect at once from their listening ports, which needs routers that preserve that port and drop unsolicited SYNs
+without a reset. No payload is relayed.
+
+An undialable node seeks 12 introduced peers, and accepts up to 30. Any node seeks 24 while it is behind. A rebuild seeks three for each
+one that is sending, from 64 to 280, and replaces those that fail. The least useful one is replaced each minute.
+
+A rebuild also leaves a *standing request* at each introducer. An undialable node whose uplink is not full, and that is under 5 blocks
+behind, leaves an offer at six. An introducer matches the two, and each side renews until it has enough. A joiner keeps its slot at such a holder
+while it requests history every 15 s. A following node has at most 64 sockets that it has opened, dials included, so it serves up to
+38 joiners.
+
+An introduced peer only supplies bytes: it is never a witness, a clock,
+a holder toward "saved" or a source of addresses. If the node later draws and dials that peer, the new connection replaces the old.
+
+A [slice joiner](provisional-copy.md#as-built-finding-holders) names its slice id, and the introducer answers at once with a client that claims it, or
+with none. Each ordinary request also accepts one such joiner. Up to 16 peers with a node's own id count toward no target and are
+not replaced while either side lacks slices.
+
+An introducer may name any address, so:
+
+- A node acts only on an introduction that it requested from a peer that it drew. A dialable node never dials for one.
+- The address must be in an allowed scope, and in none narrower than the introducer's. The key must be the introduced one.
+- A node makes one attempt, with a 5 s connect timeout, for each public subnet or local address in 10 minutes. In all it makes
+  128 that fail, and then one in 10 s; a joiner's standing requests have only the next bound. It may reconnect at once to a peer with which it was copying a slice.
+- The delay of an introducer's next request doubles with every second one that gives no peer, up to 512 s. An introducer gets no
+  ordinary request while four of its peers are connected. An offer is not delayed while history fills the uplinks of over a third of
+  the dialed peers. A search for holders asks each peer once.
+
+If all of 40,000 nodes are undialable and drew a liar, a third party's subnet thus gets at most 40,000 attempts in 10 minutes:
+67 a second on average, though liars can time them together. An attempt is up to 7 SYNs, so at most about 0.3 Mbit/s on average.
+An open port gets one TLS handshake instead.

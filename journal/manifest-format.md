@@ -61,3 +61,20 @@ The third "before" run of the first row was spoiled by its timer. One more run o
 a higher load, took 9.7. So the target of 10 is met on one host and **missed** on the other, for a reason that was not
 found, and missed with many threads. BLAKE3 is now a third of the profile, the GFNI kernel 31% and sparse XOR 17%.
 Peak memory on one thread fell from 1.03 to 0.68 GB.
+
+## As built: signing by validators
+
+A validator that has its raw key runs this beside its node. For imported history, replace `--follow` with the archive's files.
+
+```sh
+cistern sign-manifests --genesis genesis.toml --key validator-0.key --follow
+```
+
+It verifies every body, encodes all slices, and posts their hashes and a signature, never the key. It needs about 1 GB of memory;
+`RAYON_NUM_THREADS` limits its cores. With files, it also holds the blocks between the end of an epoch and the next certificate. It exits
+at the first error, or when its node's host has been silent for `--timeout-s`, so use a supervisor. With an external signer or another
+ledger, sign the [digest](../docs/manifests.md#formats) and call `POST /v1/manifests` or `NodeHandle::submit_manifest`.
+
+The node stores a *draft* and gossips signatures until a quorum has signed. Signatures of another `validator_height` or other hashes
+form a separate draft; one validator can start eight for an epoch. The validators' manifest replaces that of the keys, and is
+[trusted](../docs/threat-model.md): a source that differs from it is banned.

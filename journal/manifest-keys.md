@@ -78,3 +78,32 @@ download all history instead of waiting for a new key.
 
 Four default epochs under `--memory-limit 512MiB` peaked at 380 MB. One epoch took 8.9 to 12.5 s on one thread of a loaded host in the
 development profile, and 10.1 s with `sign-manifests`. [manifest-format.md](manifest-format.md#cost-of-signing) has release figures.
+
+## As built: checks
+
+No output depends on a manifest, and only a sample checked against raw bytes or headers counts toward a deletion. Stolen keys can
+make joiners store false droplets. These checks against the headers find that:
+
+| Check | When | Download |
+| --- | --- | --- |
+| The node's own slice | Whenever it has the whole epoch, or a manifest arrives for a stored slice | None; the epoch if they differ |
+| The plain droplet of a copy | Every epoch, before it is stored | None |
+| One sparse droplet of a copy | About √*n* random epochs of a join of *n* | 1 to 8 droplets |
+| All 12 droplets of a copy | One random epoch in 5,000, in a join of 3,200 or more | The epoch |
+| A slice that a peer reports | Within the budget below | The epoch |
+
+The tests of a join download at most 4% of its slices. An epoch is not announced while it is tested. A test that gains nothing for 30 s
+ends without a verdict. While only an archive has an epoch, no node downloads it whole for a check.
+
+## As built: blame
+
+| Event | Effect |
+| --- | --- |
+| A source differs from the keys' manifest | It is *dropped*: disconnected, and not used as a holder for 10 minutes. It is banned if the headers later confirm the manifest. |
+| A peer sends a false droplet that it has declared a copy | It is dropped, not banned, unless that is the plain droplet. |
+| The headers refute a manifest | The node durably disables its signers, raises `manifest_key_alarm`, and reports the epoch and slice to its peers. |
+| A decoded bundle with a signed root has a false certificate | The same, without a report. The node removes its shard of it. |
+| A peer reports a manifest | The node checks it itself. After a report that refutes nothing, it checks none for an hour, and none from that subnet for a day. A joiner pays from its 4%, unless it lacks manifests or the holders of an id have failed. |
+
+With fewer enabled keys than the threshold, slice joins wait for a new key; a full rebuild still works. Copied slices stay and are
+served. One is replaced when a check refutes it, or when a new manifest contradicts it and a rebuild of its epoch agrees.

@@ -78,3 +78,24 @@ that bound changed none of 12 seeds. The cause was old speed estimates.
 
 `sysinfo` reads the machine's memory and the cgroup's limit. Its `System::cgroup_limits` reads only the root cgroup, so
 the node asks for its own process's, which covers systemd units and ancestors.
+
+## As built: the memory limit
+
+`--memory-limit` bounds resident memory and the kernel's socket buffers together, so a container of that size
+suffices. The page cache is not counted, since the kernel can reclaim it. A fast rebuild needs four times the epoch size;
+an epoch that does not fit is decoded on disk.
+
+| Machine | Default limit |
+| --- | --- |
+| Up to 4 GiB | Half of its memory, at most 1 GiB |
+| Larger | A quarter, at most 4 GiB |
+| With a cgroup limit, such as `docker run --memory` or `MemoryMax=` | At most three quarters of that |
+
+Several nodes on one machine each take this default, so give them a limit.
+
+A node holds up to seven whole blocks, so the least limit depends on the genesis file. With default epochs it is 64 MiB
+for a `max_block_bytes` of 2 MB, and 284 MiB for 32 MB. A lower default is raised to it if the machine and the cgroup
+have that much. With less, the node exits 2 and names the least.
+
+The node sizes each receive buffer itself. On a kernel without `SO_BUF_LOCK`, sockets that wait to be accepted are outside the
+limit, and a fast transfer from a distant host needs a `net.core.rmem_max` of 4 MiB.

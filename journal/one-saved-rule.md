@@ -72,3 +72,49 @@ those functions alone.
 The other 14 change
 timing, batching, which peer is replaced or whether an archive check fetches headers, or count fewer holders. `coverage/`,
 which can delete nothing, was not mutated.
+
+## As built: the rule
+
+A holder is *verified* if it can be dialed and sent a correct sample that it did not choose. An epoch requires
+`min_saved_slices` (200) distinct slices, plus one for each holder of a duplicate id, up to 300: about 265 nodes with
+random ids. A running `cistern rebuild`, an embedded node with `is_temporary`, a [leaving node](../docs/retiring.md) and a peer of 0.1.0 serve
+droplets but are no holders.
+
+With more than 100 duplicates, or with some that are no longer connected, the node computes the [loss bound](../docs/durability.md#loss-bound) for the ids of
+all holders that it has reached. The worst 40% loss must also leave 120 ids. Random ids pass at any network size. Where that check fails,
+as with many copies of one `--slice-id`, every two duplicates past 100 require three more slices.
+
+| Honest nodes with random ids | Subnets on one id that can stop pruning (median) |
+| --- | --- |
+| 400 | 115 |
+| 1,000 | 490 |
+| 1,400 or more | Over a third of all |
+
+Beside a third of liars on one id, a node must reach about 2,000 peers before it prunes, which takes minutes.
+
+A disconnected holder outweighs duplicates for an hour. After that, after a restart of the node, or if it was behind, it is
+*unconfirmed*: the check must pass with it and without it, until a dial confirms it or fails.
+
+| Verdict | Condition | Effect |
+| --- | --- | --- |
+| Saved | The verified holders suffice. | `saved_height` advances, and the node prunes. |
+| Unknown | Unverified claims would suffice. | Raw copies stay. |
+| Not saved | Even all claims do not suffice. | Raw copies stay, and nodes without one raise the [alarm](../docs/monitoring.md#coverage). |
+
+Each deletion takes a new proof for that epoch, from a rebuild or from a challenge of 256 bytes a holder. A damaged or
+partial raw epoch without a proof is completed.
+
+A challenge visits the known addresses, 32 at a time and within 64 outbound sockets. One visit serves up to 32 epochs. Samples count for 30 s, or
+for up to 10 minutes while addresses wait for their visit. Failed tours are repeated after a delay that doubles from 30 s to 10 minutes.
+A sample is discarded when a drain starts, or when its sender announces that it is temporary, provisional or on another slice.
+
+## As built: address caps
+
+| Addresses | Holders that count |
+| --- | --- |
+| An IPv4 /24 or IPv6 /48, public or private | `--max-holders-per-subnet` (1) |
+| An IPv4 /16 or IPv6 /32, except loopback | 8 times that |
+
+A network within one site therefore prunes only if you raise that flag, on every node. Where only the caps prevent pruning,
+`tail_alarm`, `coverage_alarm` and `verify --archive` name it. It applies to every subnet, a liar's too, and also to the votes
+on clocks and [certificates](../docs/certificates.md#without-a-schedule).

@@ -90,3 +90,22 @@ they supplied bodies, and the trimming after a seal kept the newest connections.
 | --- | --- | --- | --- |
 | Before | 3 | 11, 25 | 33 |
 | 24 peers for 2 minutes when two bodies behind; useful peers keep 4/5 of the target | 0 | 4, 6 | 64 |
+
+## As built: addresses
+
+A scope is loopback, private (RFC 1918, `100.64.0.0/10`, `fc00::/7`) or public. A node dials the scopes of `--allow-scope`,
+`--advertise`, a specific `--listen` and its seeds; without any, those of its peers. A seed's DNS answer counts only after a
+handshake. No peer learns addresses of a narrower scope than its own.
+
+A node dials back the address of each new inbound peer, and forwards it only once that has succeeded. Its responses list the
+addresses that it has reached first, and reported ones fill at most half. A query for a slice id gets all.
+
+Without `--advertise` or a specific `--listen`, a node advertises the address that its peers observe, in a family on which it
+listens. If its only peers are behind proxies that rewrite source addresses, it takes the local address of its route to a seed.
+A proxy may have a public address, so a public local address is also advertised while the dial-backs to the observed one fail.
+That takes about 40 s with one seed, and 20 s with two.
+
+Only a connection to the advertised IP address proves a node dialable. Without one, it requests dial-backs. While those fail, or
+its peers observe another address, it reports `is_dialable: false`, and advertises only `--advertise`. An inbound connection
+does not show which port was dialed, so a node with `--advertise` requests dial-backs until one has reached that port. While one has no
+answer, as from peers that run 0.1.0, `is_dialable` is null.

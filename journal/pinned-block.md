@@ -98,3 +98,45 @@ A proof at a distance of 4,193,792 blocks from the pin has 184.5 MB. In one run 
 4.1 s and `verify-proof` 1.2 s. At a distance of 256 it has 12 kB.
 
 "No rule passes both", under stale slices, was wrong: [the headers decide](bugs/stale_slice_after_fork.md#the-headers-refute-almost-every-stale-slice) by slot 0.
+
+## As built: pins
+
+A pin is a block that the chain must contain. `clear-fork` writes one to the data directory. One in the genesis file also protects a
+newcomer from a long-range fork, so publish a recent one. `cistern verify-proof` prints the id of a block.
+
+| Case | Result |
+| --- | --- |
+| A branch that lacks the pin | It is refused, and halts nothing. |
+| A fork that descends from the pin | It halts the node. A POST or an `import` must include its first differing block, and is otherwise only refused. |
+| The held chain ends below a pin of the genesis file, or below a new `--pin` | The node delivers and serves nothing until headers link the two. |
+| The held chain contradicts a pin | The command exits with an error that names both blocks, and deletes nothing. |
+
+Below a pin or a lost tip, and within damage, a header is stored only once it links by hash to a block whose id is known.
+
+| Source | Until the headers link |
+| --- | --- |
+| Peers | The node fetches them backward from the known block, and then again in order. It needs a peer that has that block. |
+| POST | It gets 409 with an advancing `next_height`, which returns to the first missing body once they link. |
+| `import` | It reads ahead, and buffers a pipe in the data directory. It fails if its inputs end before the known block. |
+
+Meanwhile `not_ready_reason` names the height that the node needs, and the node continues by itself once a peer has reached it.
+
+| If no peer ever will | Remedy |
+| --- | --- |
+| The pin is wrong | Correct it in the genesis file, or replace that of the directory with another `clear-fork --pin`. |
+| No other node has the lost tip | Post or import the blocks through that height. |
+| The ledger lacks that block too | Join with a new directory, and keep the old node running as its peer until the new one is ready. |
+
+## As built: retired validators
+
+Validators can halt a node for `trusting_period_s` after their handover, 14 days by default, so they must destroy or guard their keys
+for that long. The period is measured by the later of the local clock and the tip's timestamp.
+
+The other branch may have handed over to unknown validators. A node therefore bisects a differing chain for its
+first certificate before it bans the peer, which delays a liar's ban by up to 10 s for each halving.
+
+| That certificate is by | The node |
+| --- | --- |
+| Its current validators, or those of that height within their trusting period | Halts |
+| Those of that height, after their trusting period | Logs an error, writes the first such case to `fork-evidence.retired`, sends its own headers to the peer, and bans it. Only a `rebuild` that lacked that height at its start halts, since either branch may have reached it first. |
+| Anyone else | Bans the peer |

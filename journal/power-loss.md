@@ -61,3 +61,21 @@ No check of its directory found damage.
 
 On these volumes any `fsync` also persists every earlier creation and rename, and no 4 KiB block is half written. A missing
 directory sync and a torn sector are therefore covered only by the in-memory tests.
+
+## As built: crashes
+
+A crash loses only unsynced headers and bodies; other files are replaced atomically. A failed write drops nothing: if a
+pack's sync fails, the headers of the previous tip are kept as a partial segment. A header is durable before its block is
+delivered, so a restart never continues a consumer's chain on another branch of a fork. A
+[saved](../docs/durability.md) epoch is pruned only once its headers and slice are durable and the slice has been read back.
+
+Data can outlive its headers, after a crash or damage. Up to the durable tip, their replacements must
+[link by hash](../docs/recovering.md#pins). Beyond it, or if its record is lost too, they may be on another branch.
+
+| Data | Check against the new headers |
+| --- | --- |
+| A raw body | It is held only once it matches its header. A process verifies each body of an earlier process at its first read. |
+| A raw certificate | It is verified before the header is stored. One that fails is removed, with the later certificates and shards of its interval. A file of an earlier release is verified at its first use. |
+| A shard of certificates | It is removed if another block has its last height. |
+| A slice, a manifest, the saved and verified marks | They are removed if another block seals their epoch, or at the next start without a halt if `headers/` was replaced. For a slice of an earlier release, the first start records that block's id. A process verifies each manifest before it first serves the epoch, and removes one of another branch with its slice. A slice that a valid manifest contradicts is served until the node has rebuilt its epoch and encoded it again. If that shows the manifest to be false, `blobs/false-manifest` ends such rebuilds. A slice that had no recorded id is listed in `blobs/unchecked-slices`, and is encoded again once its whole epoch is raw. Until then, each process checks its slot 0 against the headers before it first serves, scrubs or prunes it, and removes it if they refute it. |
+| A segment | It is replaced unless it is identical. |

@@ -81,3 +81,51 @@ At a fifth of the routers' size, with 200 ids, the pause lowered 1.109 and 1.117
 
 The estimate of time left now restarts with each id. In those two runs its error had a median of 3% and a 90th percentile under 10%, but
 single estimates were off by 41% and 100%, so the bound of 25% does not hold for all of them.
+
+## As built: the plan
+
+After the headers, the node logs one line, and another whenever the reason changes:
+
+```text
+plan: copy one slice, because history has manifests, and a peer offers this slice id; download 164.9 GB, keep 164.9 GB; 3.7 h left at 12.4 MB/s; free disk space 480.2 GB
+```
+
+`cistern node --dry-run` syncs the headers into the data directory, prints that line and exits. Its rate is that of the headers and
+manifests, and the real join draws its own id. `cistern status`, the status page and `join_plan` in `/v1/status` show the current
+plan. Time left is the remaining download over the rate of the later half of the join, at most 30 minutes. It is too long while other joiners still share the holders.
+
+The sizes include certificates, at the size of those of the newest complete interval.
+
+An empty node exits 1 if its slice exceeds the free space. A node that holds data keeps running, and reports `local_error`
+once the disk is full.
+
+## As built: finding holders
+
+The node draws an id uniformly. It dials the holders that peers have in their address books, and asks up to 400 random peers
+to [introduce](introductions.md#as-built-introductions) it to holders that cannot be dialed. Such a search costs under 2% of the remaining slice while
+holders deliver. It repeats at growing intervals, up to 10 minutes, until 16 holders serve the node, or 6 fill its link.
+
+## As built: a provisional id
+
+Until its copy is complete, the node serves what it has, but no peer counts it toward "saved", and nodes of 0.2.0 are not told of
+its slices. `is_slice_provisional` shows this state, which survives a restart. An id from `--slice-id` is never provisional.
+
+Holders have *failed* if a whole search finds none, or if they fall five droplets behind a pace of one in 2 s. Before it concludes
+that, the node times one droplet from another peer, and allows eight times that long for each. So its own slow link causes no
+rebuild. It repeats the timing whenever the delay has doubled, and uses the shortest. While over a third of its peers report full uplinks, it allows eight times as long again.
+
+| The holders | The node |
+| --- | --- |
+| Have failed, and it has stored nothing | Draws another id. |
+| Send under 8 Mbit/s together, it has stored nothing, and it cannot be dialed | Draws another id, if the copy would take over a minute. It copies at most 2% of the slice before its search ends. |
+| Have failed, and it has stored slices | Waits as long as those take at 100 Mbit/s. It discards them and draws again once an [audit](../docs/monitoring.md#coverage) has found their epochs saved without it, and otherwise keeps waiting. |
+| Have failed for the third id | Returns to the first id for good, on the same conditions. |
+| Have failed for a final id | Rebuilds the remaining epochs, until holders serve it again. |
+
+It neither draws nor rebuilds while history is [signed as archived](../docs/manifests.md) and it has not found it saved. While the manifest
+keys are disabled, a joiner waits for a new one.
+
+Copies add no distinct slice. So an empty node without `--slice-id` that estimates at most 320 live ids of the 1,024 dials
+the peers that it knows, for up to 10 s. It then takes an id that none of them holds, and downloads all history unless an archive
+serves it. In a larger network, a joiner rebuilds only if three ids in a row have no holder: under steady churn about 5% of the
+joins at 2,000 honest nodes, and 0.02% at 8,000 ([computed](provisional-copy.md#how-many-draws)).

@@ -42,3 +42,36 @@ a peel waits 30 s for droplets and a challenge runs to its timeout, unless the e
 
 That this was the cause is not confirmed. At 976961b8, which has the tours but not this change, three runs on 32 busy cores had no `disk_use` violation, and neither had
 three of d449e94. Newcomers there downloaded 1.29 times what they lacked, against 1.10, and the slowest took 75 s against 63 s. Returning nodes took 42 s against 60 s.
+
+## As built: unsaved epochs
+
+However a node got its slice, it fetches the unproven epochs that peers offer raw:
+
+| Evidence | Epochs that it keeps raw |
+| --- | --- |
+| Most holders that it dialed keep the epoch raw | All. A joiner is not ready until it has them, or no body has arrived for 120 s. |
+| Discovery has finished, and all known peers are too few to save it | All. A total eclipse looks the same, and is pruned when it ends. |
+| An audit met too few claims, or three in a row verified too few | All. |
+| None of these, but most connected subnets offer it | Up to 8: half at random, and half the rarest. |
+
+It also fetches every offered epoch that it once found saved, if discovery has finished and all known peers have too few slices to rebuild
+it: under 86. That spreads [restored history](../docs/http-api.md#submitting-blocks). A partition beside a raw holder looks the same, and is pruned when it ends.
+Meanwhile those epochs count toward `unsaved_epoch_count` and `tail_alarm`.
+
+A ready joiner can still lack epochs of a holder that it has not heard, so [drain a node](../docs/retiring.md) before you retire it.
+
+A network that cannot save therefore keeps its whole history on every node. A node stops fetching, and raises `tail_alarm`, once
+another epoch would leave less free disk space than 4 epochs, its missing slices and the rest of its `--output` take.
+
+A node also stores an epoch raw when too few droplets are offered; past 8 raw epochs that takes one of the first two conditions. It uses
+the reserve for that only if a consumer waits for the epoch, or if it has all headers and the epochs that remain all fit. Otherwise it stays
+unready. It names the reserve in `local_error` once a peer has sent a random body of that epoch, and else reports the epoch unavailable.
+
+A joiner that holds parts of 4 sealed epochs fetches no bodies of a further unsealed one until it has completed one of them, unless a
+consumer waits for those blocks. The same holds while it lacks available history and has 8 raw epochs, whole or partial, until it has pruned
+one. That limit is lifted if most holders keep those epochs raw, or if all known peers are too few to save them.
+
+## As built: unavailable epochs
+
+A node that cannot rebuild an epoch reports `unavailable_height`, mints its slices of the other epochs, and audits. It keeps trying
+that epoch while it has no other work. Otherwise it retries once peers claim the epoch, after a delay that doubles from 1 s to 10 minutes.

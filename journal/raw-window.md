@@ -36,3 +36,19 @@ Joiners download 1.02 to 1.05 times what they lack. In the last run, relay to li
 64 s before the others, since they have more connections. The random offset and the larger memory for bodies were not measured by themselves.
 
 The simulator's nodes are the only ones that have had a window so far. On processes, one epoch of the least size for the cap needs about 9 GB of history.
+
+## As built: the raw window
+
+A node keeps its newest sealed epochs raw in the space that the 1.5% leaves, up to six hours of blocks. A returning node fetches those from any peers,
+if most of the holders that it has dialed offer them. With default parameters one epoch fits for every 90 GB of history.
+
+| Case | Effect |
+| --- | --- |
+| The window is full | The node proves and prunes its oldest third. While its peers are loaded, that waits for the next seal. |
+| Certificates or repair droplets grow, or the disk fills | The window shrinks, after a proof like any deletion. |
+| A ledger has posted to the node since its start, it is leaving, or its role is not `full` | It keeps no window. |
+| No epoch was ever found saved, proofs fail for a whole epoch, or an audit finds too few holders | Its raw epochs are announced and counted as unsaved. |
+
+Epochs in the window have no proof yet, so `saved_height` lags by them. They do not count toward `unsaved_epoch_count`.
+Those that leave the window at once, after the first POST since a start, at a drain or when it shrinks by several epochs, are announced
+as unsaved until they are proven, so peers may fetch up to six hours of blocks.

@@ -66,3 +66,36 @@ gets an announcement about every 8 block intervals.
 A false ready needs a slow local clock, a false [confirmation](clock-quorum.md), and no honest peer heard within the first 3 s or
 within a second of its dial. A delay of more than 5 intervals on most connections that outlasts the window is indistinguishable from
 slow clocks at those peers. Lying peers in the majority can delay readiness until honest ones outnumber them.
+
+## As built: readiness
+
+Timestamps are at least one interval apart, so a block's age bounds its distance from the tip. A node is ready while:
+
+1. Its last delivered block is at most 15 intervals old: 20 blocks, less 5 for clock error.
+2. It knows no certified header more than 20 blocks later.
+3. After a start or an outage, it has the headers that its first peers announce, or has waited 3 s since the first.
+4. Its clock is confirmed.
+
+A ledger without a least interval, such as CometBFT, declares the expected one, and an *interval* here is half of that. `ready` then means
+that the delivered block is at most 7.5 expected intervals old. It is within 20 blocks of the true tip if the clock is within 2.5 of
+them, and the chain makes at most 20 blocks in 10 of them: twice its pace.
+
+| Confirmed by | Condition |
+| --- | --- |
+| Half of the seeds | They report no later time, however the others fail. The addresses of a name share one vote. |
+| A conclusive draw | 16 dialed subnets within an hour report no later time, or more if some dissent. |
+| The kernel | `adjtimex` reports a synchronized clock, with a maximum error of at most 5 intervals. |
+| `--trust-clock` | Always. |
+
+A confirmation survives restarts until the host reboots. Except with `--trust-clock`, it lapses when the clock steps, or when over 40% of
+the dialed peers report a later time. A node without seeds, such as the first of a network, is its own reference; if it has stored
+addresses, it waits for the clock of one peer.
+
+The age uses the latest of the local clock, the peers' median within the [address caps](../docs/durability.md#address-caps), and
+certified timestamps, so a stale tip looks recent only if the local clock and most peers' clocks are slow. Inbound peers cannot
+outvote 16 dialed ones that all confirm the local clock, and the node dials more once over 40% of its clocks are later. A fast clock or a halted chain suspends readiness.
+
+A needed block is *unavailable* after 60 s without progress, or 5 s if peers claim too little and every address was tried.
+An offer is no progress. While the body is offered raw, the 60 s grow by the timeout of one request, or by the expected
+duration of a transfer at 32 kbit/s or more. They grow to an hour while most outbound peers, and over a third of all, have a request older than 10 s, as on a
+slow link. The 5 s become 15 after a timeout or a pause of the process. Local waits and pauses do not count, and the search continues.

@@ -95,3 +95,13 @@ Each figure is from one run of a scenario in `scenarios/churn/` with release 0.1
 | `cistern-testnet run shrink.toml` | With repair, it rebuilds from 70, and fails at 69. |
 | `cistern-sim model year.toml` | A model, not the protocol: 40,000 nodes, a third lying, 5% churn a day, 14 TB. Every slice id always has 7 honest holders. An honest node uploads 1.27 Mbit/s for slice joins and 0.08 for audits. |
 | `cistern-sim run day.toml` | In one day of 4,500 nodes, the protocol uploads 87 GB where the model predicts 104 GB. |
+
+## As built: repair
+
+After an alarm, a random share of nodes, sized to close the deficit, each mint 3 sparse droplets of an epoch's rarest
+symbols. A node does so once, fetches about 3% of the epoch, and stays under the storage cap. The default
+`--repair-limit` keeps up with 14 TB at 5% loss a day ([measurements](repair.md)).
+
+A node repairs only history that it knows was once saved: an epoch that it has estimated so, one up to its newest saved mark, or
+any once its audit has verified repair droplets of others.
+[Archived epochs](../docs/starting-a-network.md) need a mark or an estimate of their own, and a join causes no audit of them.

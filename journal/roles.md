@@ -34,3 +34,23 @@ and fits any billing day.
 
 Spilling the partial reads' symbols to disk would also have served ranges, and exists for audits. It takes a descriptor and a layout for each
 epoch, and ends with the process. The cache therefore holds whole records, one file each.
+
+## As built: storage nodes
+
+After each seal, a storage node copies its slice from another holder of its id, and checks it against the [manifest](../docs/manifests.md).
+If none has it after a random wait of up to 10 minutes, the node downloads that epoch and encodes the slice itself. **Without
+manifests it does so for every epoch**, and saves only the uploads. Reading or posting a block of the unsealed epoch has the same effect for that epoch.
+
+It is ready with the newest header, and while at most the two newest slices are missing. It acts as a full node, which `acting_role` in
+the status shows, while it knows fewer than `min_saved_slices` addresses, or most of its peers keep the third newest epoch unsaved.
+
+## As built: limiting traffic
+
+| Flag | Effect |
+| --- | --- |
+| `--upload-limit`, `--download-limit` | Bound the rate. `--upload-limit 1.5Mbit/s` stays under 500 GB a month, and the node remains a holder. |
+| `--monthly-upload-limit SIZE` | Bounds the uploads of any 31 days, across restarts. It counts the bytes of peer connections, without TCP's own. |
+
+At 15/16 of the monthly limit, a node refuses all requests and tells its peers not to count it as a holder, until old days leave the
+count. The rest of the limit is for its own requests and announcements, which continue even beyond it. The status has
+`monthly_uploaded_bytes` and `is_upload_paused`. A [drain](../docs/retiring.md) overrides the limit. Do not set it on a node to which the ledger posts.

@@ -11,7 +11,7 @@ All figures are simulated with `--tick-ms 5 --max-address-count 512`, one run ea
 ## Design
 
 Pieces take upload slots like history, and one may exceed them. Tiers divide the slots, so that all clients of a kind together
-have a bounded share ([the table](../docs/peering.md#serving)).
+have a bounded share ([the table](serving-tiers.md#as-built-serving)).
 
 | Scenario | Before | With tiers, and probation for every connection under 10 s |
 | --- | --- | --- |
@@ -56,3 +56,50 @@ then bound by their downlinks. On a long history, a returning node still has the
 - Greedy peers still get 3% of the uplinks, and poisoners 8%. One that claims `Syncing` and keeps its key has the share of a joiner.
 - In a real network a poisoner meets each server only once, so that its share is bounded by the third tier, and not by probation.
 - A follower with 0.6 Mbit/s reached a lag of 11 in one run of `dunmere-quarter`. Its own uplink delays its requests.
+
+## As built: serving
+
+TCP controls congestion. The node only decides which responses start, so that the other requests can be ordered and cancelled.
+
+A client group's first copy of the newest 20 headers, and of their whole bodies under 16 KiB or from 256 KiB on, starts whenever the sockets accept it. Clients whose last
+response took over 1 s wait only for each other. Every other response needs an upload slot, and those up to 16 KiB have slots of
+their own. While the slots are full, four tiers divide them, and each also gets what the others leave:
+
+| Tier | Holds | Share |
+| --- | --- | --- |
+| Suppliers | First copies of other new bodies and of pieces, up to 32 times the verified bytes that the client has sent on its connection | 64 |
+| History | Droplets, old bodies, metadata and repeated requests | 32 |
+| Relay | The same for other clients | 32 |
+| Spare | Bodies and droplets for a further key at an address, until it has supplied data or its connection is 30 s old. Also those beyond four queued requests, if the client is not syncing and announces that it stores that epoch or body. | 1 |
+
+One response of the first or third tier may exceed the slots, so new blocks always have one TCP connection's share. The last tier
+gets more than its share only while the uplink is mostly idle, or serves no other.
+
+- **Shares.** A client group is a public subnet, or one private address. In a tier, it has one share for droplets and bodies, and one for
+  all other requests. Beside another subnet, the addresses of a private subnet divide one such pair of shares.
+  A share that was idle has up to 1 MiB of credit, so reads and audits go first. No request starves.
+- **Weights.** The weight of a droplet or a body is the square root of the length of history over its age, up to 8, once for each group. Returning
+  nodes thus get a larger share, and nothing that a client claims or repeats raises it.
+- **Slots** grow while the uplink is idle and a request waits, and shrink with the square of its queueing delay. A response
+  holds its slot until its client echoes it, or until it has taken four times as long as the fastest recent ones.
+- **The delay** is the second least one-way delay of echoes to five peers, outbound ones first. A delay that lasts 30 s,
+  such as a longer route's, is ignored. Where echoes pass the queue, as with `--upload-limit`, longer responses shrink the slots.
+  Two liars among the five can hide the queue, and four can reduce history and new pieces to one response each at a time.
+
+A server queues 32 requests of a connection. It answers `Busy` past that, and to a background request, such as a periodic
+audit's, while requests for droplets or old bodies wait. A request that is cancelled or refused keeps its priority.
+
+**Whole bodies.** With a flat hash, a client can forward a body only when it has all of it. New bodies over 256 KiB therefore go
+one at a time, and that number doubles each second while the total rate rises by 30%. After a doubling that gains less, the next
+waits for two blocks. Bodies to clients that are four times slower than another do not count.
+During a doubling, the server draws the clients at random among those that were not slow.
+
+**Memory.** Responses that no socket has taken have 1/32 of the memory limit, up to 32 MiB. An eighth of that is reserved for new
+blocks, and clients that take over 4 s for a response share half. While a request waits for this memory, the server disconnects
+a client that:
+
+- has taken no byte for 10 s, or
+- needs four times as long as the waiting client did, and either has been outpaced fourfold by a later response, or has over 30 s
+  left and is in the slower half.
+
+A full uplink or `--upload-limit` delays all clients alike, so it disconnects none unless responses take over 40 s.

@@ -59,3 +59,25 @@ id an honest holder.
 
 The first version closed a copy when its last holder left. After each ban that would discard verified droplets, and the
 jobs still in flight would fail as local faults. A copy now stays open unless another epoch needs its memory.
+
+## As built: what a slice join does not verify
+
+It never sees the bodies. It tests a sample of its droplets against the headers if [manifest keys](../docs/manifests.md#what-the-keys-are-trusted-for)
+signed them, and trusts the validators' computation, as the [threat model](../docs/threat-model.md) does. If a quorum
+signs a false manifest anyway, a joiner stores false droplets and gets banned, but never outputs a false block.
+
+The status's `history_verification` is then `manifests`, for `copied_epoch_count` epochs whose manifest is held. It is `bodies` once every body
+is checked, which `--join rebuild` and `--verify-history` do, and otherwise `incomplete`, as it is while [certificates](../docs/certificates.md) are missing.
+
+## As built: verifying history afterwards
+
+```sh
+cistern node --config cistern.toml --verify-history 10Mbit/s
+```
+
+Once it is ready, the node rebuilds each copied epoch, checks every body against its header, compares its slice with a key's manifest,
+and verifies the [copied certificates](bundle-roots.md#as-built-signed-roots). It stays ready meanwhile, and a restart resumes the work.
+`copied_epoch_count` and `copied_certificate_count` fall to 0.
+
+The rate is a mean over epochs, in bytes of history: 14 TB take 130 days at 10 Mbit/s. Each epoch arrives as fast as the link and
+`--download-limit` allow. One that gains nothing for 30 s is retried after the others.

@@ -51,3 +51,17 @@ In each case, the directory equals an intact one, so no rule can report the firs
 directories, and asking the ledger for them would send it through all saved history. Only a schedule declares that they existed, and it does so at any later start.
 
 The dense rule errs the other way for a directory of 43f87ef whose certificates start exactly at an interval. It withholds the earlier blocks until a schedule is declared.
+
+## As built: the superblock
+
+One record has the node's durable state: the slice id and its status, the durable tip, the pin, the halt, the leaving mark, the
+verified and the saved epochs, and the bodies and certificates that syncs have acknowledged. **Data is lost if the superblock
+requires it and it is not present.** A saved epoch requires no bodies, and a [schedule](../docs/certificates.md) none of the certificates that it omits.
+
+Each copy has a checksum and a sequence number, and takes 8 to 200 KiB. An update overwrites them in turn, so it needs no free space
+except on a copy-on-write file system. A node repairs a damaged copy from any other.
+
+With no valid copy, the state is unknown. No epoch is saved or verified, so every body and certificate that the node lacks counts as
+lost until it is stored again or its epoch is found saved, and an `import` keeps them raw. The slice files supply the slice id.
+Repeat any `clear-fork` or `drain`. Copies that are only unreadable are renamed to `superblock.3` and later, and the first start that can
+read them merges them.

@@ -12,3 +12,29 @@
 Measured with 24 processes, 8 of them lying, and 379 epochs of 16 MiB: 5.8 s without delay and 11.3 s at a round-trip time of 100 ms, including the header and manifest sync.
 
 Not measured: 2,000 epochs, 200 holders, the rate of `--archive`, and a fallback audit that succeeds.
+
+## As built: the checks
+
+Both commands challenge the holders of every sealed epoch, and apply [the rule](../docs/durability.md#the-rule) that a node applies before it prunes.
+They need no running node. They exit 0 only if each epoch passes, and 3 if one does not.
+
+```sh
+cistern verify --network --genesis genesis.toml --peer seed.example:7410 --work-dir check
+cistern verify --genesis genesis.toml --peer seed.example:7410 --archive archive/*.blocks
+```
+
+| Command | Checks each sample against | Download for each epoch | Verdict |
+| --- | --- | --- | --- |
+| `--archive` | The archive's bodies | 256 bytes from each holder | `saved`, which also covers the certificates, or `not saved` |
+| `--network` | The epoch's [manifest](../docs/manifests.md) | 1.7 KB from each holder, and the manifest | `safe`, `at risk` or `not checked yet` |
+| `--network`, where that gives no proof | The headers, by an [audit](../docs/monitoring.md#coverage) | About a third of the epoch | The same |
+
+`--network` says how many epochs rest on manifests, whose signers it trusts. **Delete an archive only after `--archive`.** Holders of
+release 0.2.0 cannot answer a sample for a manifest, so while they are needed each epoch takes an audit. Certificates are not checked.
+
+- `--from-epoch` and `--until-epoch` select a range. With the first, an archive may start at any block up to that epoch, and the earlier
+  headers come from peers. Without the second, `--network` needs a recent tip.
+- `--work-dir` keeps the headers and the proofs, so the same command resumes for a day after a kill or a failure. A check that passes
+  forgets its proofs.
+- Up to 32 epochs are challenged in one round trip. If nothing progresses for `--timeout-s`, the check ends. After the first proof it
+  waits three times as long, continues with later epochs, and ends only at the second stall in a row.

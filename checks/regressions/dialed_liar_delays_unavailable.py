@@ -15,7 +15,7 @@ from mock_peer import BODIES, IS_CONTROL, Announcement, Parser, retain_task, sta
 
 HONEST_NODE_COUNT = 8
 BLOCK_COUNT = 97
-READ_TIMEOUT_S = 240  # docs/peering.md gives 60 s plus the timeout of one request.
+READ_TIMEOUT_S = 240  # journal/readiness.md gives 60 s plus the timeout of one request.
 LIAR_IP, LIAR_PORT = "127.66.0.1", 7410
 
 

@@ -17,6 +17,6 @@
 | Fetched blocks of slow readers | 96 readers may each have a block of `max_block_bytes` unsent. | Memory breaks guarantee 9. Dropping the block [downloads it 74 times](slow_reads_download_again.md). Aborting the read fails a steady reader. |
 
 The last four have no name in the directory, end with their request or rebuild, and have bounds that do not grow with the bodies of
-history. [Disk space](../../docs/operating.md#disk-space) lists all of them with their bounds.
+history. [Disk space](../../docs/costs.md#disk-space) lists all of them with their bounds.
 
 - **Test:** `checks/regressions/storage_cap_omits_files.py`, an expected failure.

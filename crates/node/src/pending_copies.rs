@@ -1,5 +1,5 @@
 //! The directories that a mount has hidden, and whose blocks are not copied yet. Only an open descriptor reaches such a
-//! directory, so the process keeps it for the next node at the same path. See `docs/storage.md`.
+//! directory, so the process keeps it for the next node at the same path. See `journal/disk-faults.md`.
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};

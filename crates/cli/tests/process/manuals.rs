@@ -1,4 +1,4 @@
-//! The commands in `docs/operating.md` and `docs/integrating.md`.
+//! The commands in the task pages of `docs/`.
 
 use std::path::Path;
 use std::process::Command;
@@ -7,6 +7,18 @@ use std::{env, fs};
 use crate::support::{Workspace, create_command, run_expecting};
 
 const BLOCK_COUNT: u64 = 100;
+const TASK_PAGES: [&str; 10] = [
+    "certificates",
+    "integrating",
+    "manifests",
+    "monitoring",
+    "operating",
+    "reading",
+    "recovering",
+    "retiring",
+    "starting-a-network",
+    "upgrading",
+];
 
 fn read_manual(name: &str) -> String {
     fs::read_to_string(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs").join(name)).unwrap()
@@ -19,7 +31,7 @@ fn list_scripts(text: &str) -> impl Iterator<Item = String> {
 
 #[test]
 fn every_documented_command_has_valid_arguments() {
-    let text = ["operating.md", "integrating.md", "starting-a-network.md"].map(read_manual).concat();
+    let text = TASK_PAGES.map(|name| read_manual(&format!("{name}.md"))).concat();
     let scripts: String = list_scripts(&text).collect();
     let commands: Vec<_> = scripts.lines().filter_map(|line| line.trim().strip_prefix("cistern ")).collect();
     assert!(commands.len() > 10, "{commands:?}");

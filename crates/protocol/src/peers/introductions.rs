@@ -1,7 +1,7 @@
 //! Introductions, by which nodes that cannot be dialed connect to peers that need their uplinks.
 //!
 //! Each side sends a request to an introducer that it drew, and the introducer pairs two requests. It may lie about
-//! the address, so the limits here bound what a third party receives (docs/peering.md).
+//! the address, so the limits here bound what a third party receives (journal/introductions.md).
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;

@@ -1,4 +1,4 @@
-//! Auditing how many distinct slices are live, raising the alarm, and repairing. See `docs/coverage.md`.
+//! Auditing how many distinct slices are live, raising the alarm, and repairing. See `journal/audit.md`.
 
 mod audit;
 mod estimate;

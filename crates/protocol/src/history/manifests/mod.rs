@@ -1,4 +1,4 @@
-//! Manifests and the slice join. `docs/slice-join.md` describes the design.
+//! Manifests and the slice join. `journal/provisional-copy.md` describes the design.
 //!
 //! In a network without manifests nothing here sends a message.
 

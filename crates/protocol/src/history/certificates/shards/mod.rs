@@ -1,4 +1,4 @@
-//! Decides for which intervals shards are fetched, and what they allow. See `docs/certificate-shards.md`.
+//! Decides for which intervals shards are fetched, and what they allow. See `journal/certificate-shards.md`.
 //!
 //! Each interval has a fetch of its own. Certificates that are new to the node are stored raw, and only a proof of
 //! holders replaces them by a shard. A root that the manifest keys have signed stands for their signers' proof.
