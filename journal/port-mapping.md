@@ -32,3 +32,5 @@ firewall that drops PCP. A second node on the same internal port got another ext
 
 A second record carries the address of the other family, and only peers of that family get it. It has no dial-back of its own, which would
 double the state of reachability; the peers' dials sort it out. No IPv6 pinhole is requested.
+
+`cistern node` listens on both families by default. The listener is one dual-stack socket, so a kernel without IPv6 gets the IPv4 wildcard.

@@ -155,7 +155,7 @@ def check_address_families(network: Network) -> None:
         )
     ipv6_addresses = [f"[{IPV6_PREFIX}::2]:{PEER_PORT}", f"[{IPV6_PREFIX}:1::2]:{PEER_PORT}"]
     network.start_node(hosts[0], "--listen", ipv6_addresses[0])
-    network.start_node(hosts[1], "--listen", f"[::]:{PEER_PORT}", "--peer", SEED_ADDRESS, "--peer", ipv6_addresses[0])
+    network.start_node(hosts[1], "--peer", SEED_ADDRESS, "--peer", ipv6_addresses[0])
     expected = [f"{PUBLIC_PREFIX}.101.2:{PEER_PORT}", ipv6_addresses[1]]
     wait_until(
         "both families are advertised", lambda: get_status(hosts[1]).get("advertised_addresses") == expected, TIMEOUT_S

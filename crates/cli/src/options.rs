@@ -1,6 +1,6 @@
 //! The settings of a node, from flags and from the configuration file.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -27,9 +27,16 @@ use crate::units::{Rate, Size};
 
 const MAX_CONFIG_SIZE: ByteSize = ByteSize::mib(1);
 
-pub(crate) const DEFAULT_LISTEN_ADDRESS: SocketAddr =
-    SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 7410);
+const DEFAULT_PEER_PORT: u16 = 7410;
 pub(crate) const DEFAULT_API_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7411);
+
+/// Returns the wildcard address of both families, or that of IPv4 if the kernel has no IPv6.
+pub(crate) fn get_default_listen_address() -> SocketAddr {
+    match UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)) {
+        Ok(_) => (Ipv6Addr::UNSPECIFIED, DEFAULT_PEER_PORT).into(),
+        Err(_) => (Ipv4Addr::UNSPECIFIED, DEFAULT_PEER_PORT).into(),
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -115,7 +122,7 @@ pub(crate) struct NodeOptions {
     #[serde(alias = "peer")]
     peers: Vec<String>,
 
-    /// The IP:PORT for peers; port 0 picks a free port [default: 0.0.0.0:7410 for node, 0.0.0.0:0 for rebuild]
+    /// The IP:PORT for peers; port 0 picks a free port [default: port 7410 of all IPv4 and IPv6 addresses for node, 0.0.0.0:0 for rebuild]
     #[arg(long, value_name = "ADDRESS", help_heading = "Peers")]
     pub(crate) listen: Option<SocketAddr>,
 

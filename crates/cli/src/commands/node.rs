@@ -12,7 +12,7 @@ use cistern_protocol::JoinPlan;
 use cistern_store::{Store, StoreError};
 
 use crate::UsageError;
-use crate::options::{DEFAULT_LISTEN_ADDRESS, NodeOptions};
+use crate::options::{NodeOptions, get_default_listen_address};
 use crate::progress::{format_plan, format_time_left};
 use crate::runner::{EPHEMERAL_API_ADDRESS, NodeRunner, wait_until};
 use crate::signals::is_stop_requested;
@@ -69,7 +69,7 @@ pub(crate) fn run_node(mut options: NodeOptions, hooks: NodeHooks) -> Result<()>
     if options.dry_run == Some(true) {
         return print_plan(&options, hooks);
     }
-    options.listen.get_or_insert(DEFAULT_LISTEN_ADDRESS);
+    options.listen.get_or_insert_with(get_default_listen_address);
     let config = NodeConfig {
         manifest_signers: options.load_manifest_signers()?,
         maps_port: options.port_mapping.unwrap_or(true),
