@@ -48,4 +48,8 @@ or over 1,024 ids for each 768, no shard is copied.
 
 `copied_certificate_count` in the status has the certificates whose signatures the node has not checked. Every read checks them,
 and `--verify-history` and `--join rebuild` check all. A false bundle [disables the keys](manifest-keys.md#as-built-blame) that signed it, and bans no peer.
-A node that lacks the signed root disconnects the senders that claim signed roots, and bans the others.
+A node that lacks the signed root disconnects the senders that declare a copy or claim signed roots, and bans the others.
+
+Release 0.2.0 bans every sender of a false bundle, as it does of a droplet that was copied under a false manifest. The requirement is only
+that no upgraded node bans an honest one. Hiding copies from 0.2.0 was rejected: at 5% churn a day, most shards are copies after two weeks, so
+its nodes would lose the certificates of every network to spare a ban in one whose keys are stolen.

@@ -62,7 +62,8 @@ follow, store, serve and prune, and keep each certificate that they get. They re
 - It was posted or imported to that node.
 - Its data directory held the block before the upgrade from 0.2.0 or earlier. The node may have been joining, so this counts from
   the first time that no peer claims more certificates, and every seed has announced the blocks with no more. No timeout or vote
-  replaces an answer, so remove retired seeds from `--peer`. A node without `--peer` whose address book records no seed needs none.
+  replaces an answer, so remove retired seeds from `--peer`. A node without `--peer` needs none if its address book is intact
+  and records no seed, or if it has neither a book nor a saved epoch. A new certificate of such a block starts the wait anew.
   This rule has an [open bug](../docs/known-issues.md#wrong-answers).
 
 Any other such block is unavailable, with a message that names the remedies. `next_height` covers only certificates that the node

@@ -27,5 +27,5 @@ completes an interrupted one. On a full disk the node starts, serves and prunes,
 Earlier releases refuse a migrated directory.
 
 Commits 9c8b573 and 43f87ef kept no list of their files. Their directories must hold each unsaved epoch from the oldest raw one on, and
-every certificate file if a schedule is declared or the remaining files certify every block. An earlier epoch may have been imported
+every certificate file if a schedule is declared, if the remaining files certify every block, or if only their summaries remain. An earlier epoch may have been imported
 or deleted, so `next_height` returns to it until it is stored or found saved.

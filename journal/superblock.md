@@ -46,9 +46,17 @@ In each case, the directory equals an intact one, so no rule can report the firs
 
 ## Still open
 
-**Certificate files that were deleted under 43f87ef, without a schedule,** are a [known issue](../docs/known-issues.md#lost-data). That commit recorded nothing. A directory that lacks all certificate files is that of
-9c8b573, and one of a sparse ledger that lacks a file is that of a ledger without certificates in that interval. Requiring them would withhold the blocks of intact
-directories, and asking the ledger for them would send it through all saved history. Only a schedule declares that they existed, and it does so at any later start.
+**Certificate files that were deleted under 43f87ef, without a schedule,** are a [known issue](../docs/known-issues.md#lost-data). Four traces reveal them:
+
+- An entry of `certificate-summaries`, which that commit wrote after each 256 changed files.
+- That file itself, even if damaged, when no certificate file remains.
+- Remaining files that certify every block.
+- A peer. The node [fetches](bugs/upgraded_joiner_omits_certificates.md) what any peer claims before it returns an inherited block without a certificate.
+
+Without all four, the directory is an intact one. The fixtures of 43f87ef and 9c8b573 in `crates/store/tests/fixtures` differ only in their random
+identity and in the one certificate file: deleting it turns the first into the second, which must open whole and return its blocks. A sparse ledger's directory
+without one file is likewise that of a ledger without certificates in that interval, which must return what it holds. No rule can report the first of each pair
+and spare the second. This release deletes nothing there, and a schedule reveals the loss at any later start.
 
 The dense rule errs the other way for a directory of 43f87ef whose certificates start exactly at an interval. It withholds the earlier blocks until a schedule is declared.
 

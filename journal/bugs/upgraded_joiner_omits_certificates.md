@@ -26,9 +26,24 @@ must wait, from the first node of a network, which returns the blocks that were 
 **Cost.** A sparse node answers 503 for its inherited blocks while a seed is dead, or while a liar
 claims more. The response names the schedule, which its ledger needs in any case.
 
-**[Still open](../../docs/known-issues.md#wrong-answers).** If all seeds lie and no holder is connected, the node sees exactly what the follower of a sparse ledger sees. So does a
-node that never had a seed and was fed by a peer that dialed it. Only a declared schedule separates those. A missing or damaged
-address book loads as an empty one, so a joiner that restarts without it and without `--peer` also counts as never having had a seed.
+**Two later fixes.** A damaged address book loaded as an empty one, and so as "never had a seed". It is now unknown, and so is a
+missing one beside a saved epoch, which only peers can cause. A marker keeps that state once a new book is saved. The
+confirmation was also final: the node went on delivering gaps while an honest peer was filling them. A verified certificate of an
+inherited block now revokes it durably.
+
+Rejected: a run of certificates on consecutive blocks as proof of a dense ledger. A ledger whose archive is sparse and whose live
+blocks are all certified has that run, and so has each intact directory of 9c8b573. Both must return what they hold.
+
+## Still open
+
+The node delivers without certificates if all its seeds lie, or if it has no `--peer` and its directory shows none, and in both cases
+only while no peer has claimed or supplied a further certificate.
+
+The requirement is that a sparse ledger's old directories return what they hold without a schedule. Take a dense ledger, and the
+sparse one with the same headers that certified only what this node holds. No header commits to a certificate. No release recorded
+whether a block was posted, imported or fetched, or whether a join was complete: `state` has verified and saved epochs, and
+`holdings` has what was stored. The two directories therefore have the same bytes, and a lying seed sends what the honest seed of the
+sparse ledger sends. The sparse node must deliver, so this one does. Only a declared schedule separates them. 0.2.0 gave the same answer.
 
 **Test.** `checks/regressions/upgraded_joiner_omits_certificates.py`. The protocol test is
 `silence_makes_no_inherited_block_first_hand`.

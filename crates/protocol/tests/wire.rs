@@ -196,6 +196,7 @@ fn create_hash_vectors() -> Vec<(Control, String)> {
         statements: vec![StatementClaim { key, topic, signed }],
         manifest_epochs: Some(5..6).into_iter().collect(),
         copied_epoch_end: 7,
+        has_shard_copy: true,
         reports: vec![(key, Refutation { epoch: 8, slice: 300 })],
     };
     let held_version = Version { generation: 2, entry_count: 3 };
@@ -203,7 +204,7 @@ fn create_hash_vectors() -> Vec<(Control, String)> {
     vec![
         (
             Control::KeyClaims(Box::new(claims)),
-            format!("0a 01 {hash} 01 02 010304 010506 07 01 {hash} 08 ac02"),
+            format!("0a 01 {hash} 01 02 010304 010506 07 01 01 {hash} 08 ac02"),
         ),
         (
             Control::Request { id: ID, request: Request::Statement(Box::new(request)) },

@@ -44,7 +44,7 @@ pub fn execute_certificate_job(
             interval: get_interval(heights.start),
             heights: Default::default(),
         },
-        CertificateJob::RecordFirstHand(_) => unreachable!("simulated chains have a schedule"),
+        CertificateJob::RecordInherited { .. } => unreachable!("simulated chains have a schedule"),
         CertificateJob::Cache { .. } | CertificateJob::Evict(_) => unreachable!("no bundle is valid"),
     }
 }

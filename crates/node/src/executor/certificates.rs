@@ -48,11 +48,12 @@ impl Executor {
             CertificateJob::FindHandovers(heights) => self
                 .context
                 .spawn_task(&self.certificate_worker, move |context| context.report_handovers(heights)),
-            CertificateJob::RecordFirstHand(heights) => {
+            CertificateJob::RecordInherited { heights, is_first_hand } => {
+                *self.context.schedule.is_inherited_first_hand.lock() = is_first_hand;
                 self.context.spawn_task(&self.certificate_worker, move |context| {
                     context.finish_background_task(
                         "recording the inherited blocks",
-                        context.record_first_hand(heights, true),
+                        context.record_inherited(heights),
                     );
                 })
             }
@@ -146,7 +147,7 @@ pub(crate) fn run_store_job(store: &Store, job: CertificateJob) -> Option<Certif
         CertificateJob::Cache { .. }
         | CertificateJob::Evict(_)
         | CertificateJob::FindHandovers(_)
-        | CertificateJob::RecordFirstHand(_) => {
+        | CertificateJob::RecordInherited { .. } => {
             return None;
         }
     })

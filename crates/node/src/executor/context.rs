@@ -19,7 +19,7 @@ use crate::directory::is_slice_id_assigned;
 use crate::encoding::read_layout;
 use crate::worker::Worker;
 
-pub(super) const ADDRESS_BOOK_BLOB: &str = "address-book";
+pub(crate) const ADDRESS_BOOK_BLOB: &str = "address-book";
 
 /// Workers take turns with whole bodies if a block can exceed one part in this many of the decode budget.
 const CONCURRENT_BODY_DIVISOR: u64 = 256;

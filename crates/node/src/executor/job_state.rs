@@ -49,6 +49,8 @@ pub(super) struct ScheduleState {
     pub(super) published: Mutex<PublishedCertificates>,
     /// The heights that were confirmed since the start. They are recorded together, so that their ranges merge.
     pub(super) submitted_heights: Mutex<RangeSet<u64>>,
+    /// The value of the last `CertificateJob::RecordInherited`, since its tasks may run in any order.
+    pub(super) is_inherited_first_hand: Mutex<bool>,
     pub(super) unscheduled_count: Mutex<u64>,
 }
 

@@ -8,7 +8,9 @@ use cistern_store::StoreError;
 use rangemap::RangeSet;
 
 use super::context::Context;
-use crate::first_hand::{add_first_hand_heights, load_first_hand_heights};
+use crate::first_hand::{
+    add_first_hand_heights, load_first_hand_heights, may_have_had_seed, remove_first_hand_heights,
+};
 
 impl Context {
     pub(super) fn has_schedule(&self) -> bool {
@@ -97,12 +99,22 @@ impl Context {
         }
         let result = load_first_hand_heights(&self.store);
         let heights = result.inspect_err(|error| tracing::warn!("{error}")).unwrap_or_default();
-        let next_height = self.store.get_inherited_next_height();
-        if heights.gaps(&(0..next_height)).next().is_some() {
-            self.report_certificates(CertificateOutcome::Inherited { next_height });
-        }
         if !heights.is_empty() {
             self.report_certificates(CertificateOutcome::FirstHand(Vec::from_iter(heights)));
+        }
+        let next_height = self.store.get_inherited_next_height();
+        if next_height > 0 {
+            let may_have_had_seed = may_have_had_seed(&self.store);
+            self.report_certificates(CertificateOutcome::Inherited { next_height, may_have_had_seed });
+        }
+    }
+
+    pub(super) fn record_inherited(&self, heights: Range<u64>) -> Result<(), StoreError> {
+        let (_guard, heights) = (self.schedule.submitted_heights.lock(), RangeSet::from([heights]));
+        let is_first_hand = *self.schedule.is_inherited_first_hand.lock();
+        match is_first_hand {
+            true => add_first_hand_heights(&self.store, &heights),
+            false => remove_first_hand_heights(&self.store, &heights),
         }
     }
 

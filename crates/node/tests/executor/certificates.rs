@@ -319,3 +319,20 @@ fn lost_certificates_stay_claimed_until_they_are_restored() {
         assert_eq!((read_claim(&mut harness), harness.has_lost_certificates), expected_state);
     }
 }
+
+#[test]
+fn copied_shard_stays_unverified_after_the_loss_of_its_statements() {
+    let chain = CertifiedChain::new();
+    let bundle = chain.encode_bundle(1..256);
+    let mut joiner = chain.start_joiner(&bundle);
+    assert_eq!(offer_shard(&mut joiner, &bundle, 0).len(), 1);
+    joiner.store.sync().unwrap();
+    let paths =
+        std::fs::read_dir(joiner.directory.path().join("slices")).unwrap().map(|entry| entry.unwrap().path());
+    let statement_paths =
+        paths.filter(|path| path.extension().is_some_and(|extension| extension == "statements"));
+    assert_eq!(statement_paths.map(|path| std::fs::remove_file(path).unwrap()).count(), 1);
+    let store = cistern_store::Store::open_read_only(&joiner.directory, &chain.genesis).unwrap();
+    assert_eq!(store.read_interval(0).unwrap().shards.len(), 1);
+    assert!(store.get_verified_bundles().is_empty());
+}

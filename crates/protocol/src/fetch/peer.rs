@@ -84,7 +84,7 @@ pub(crate) struct Peer {
     pub(crate) unsaved_heights: RangeSet<u64>,
     pub(crate) piece_offers: PieceOffers,
     pub(crate) key_claims: KeyClaims,
-    /// Whether it has claimed a signed bundle root, also of a key that this node lacks.
+    /// Whether it has declared a copied shard or claimed a signed bundle root, also of a key that this node lacks.
     pub(crate) may_have_shard_copy: bool,
     pub(crate) fork_check: ForkCheck,
     /// While this exists, the peer gets no other request.

@@ -41,6 +41,17 @@ struct SavedBook {
     entries: Vec<(SocketAddr, Source, Option<Arc<PeerRecord>>)>,
 }
 
+impl SavedBook {
+    fn parse(saved: &[u8]) -> Option<Self> {
+        postcard::from_bytes_exact::<Self>(saved).ok().filter(|saved| saved.version == SAVED_FORMAT_VERSION)
+    }
+}
+
+/// Returns whether `address_book` is a valid stored book whose node has never completed a handshake with a seed.
+pub fn is_seedless_book(address_book: &[u8]) -> bool {
+    SavedBook::parse(address_book).is_some_and(|saved| saved.seed_scopes.is_empty())
+}
+
 #[derive(Debug)]
 pub(super) struct AddressBook {
     /// Contiguous, since each query scans it. Its order does not depend on its random hasher.
@@ -61,8 +72,7 @@ pub(super) struct AddressBook {
 impl AddressBook {
     /// `saved` is the result of [`Self::encode`]; anything else gives an empty book.
     pub(super) fn load(saved: &[u8], config: &PeeringConfig) -> Self {
-        let saved = postcard::from_bytes_exact::<SavedBook>(saved).ok();
-        let saved = saved.filter(|saved| saved.version == SAVED_FORMAT_VERSION).unwrap_or_default();
+        let saved = SavedBook::parse(saved).unwrap_or_default();
         let entries = saved.entries.into_iter().take(config.max_address_count).enumerate();
         let entries: IndexMap<_, _> = entries
             .map(|(index, (address, source, record))| {
@@ -156,10 +166,6 @@ impl AddressBook {
         let mut tally = BookTally::default();
         self.iter().for_each(|(address, entry)| tally.count_entry(entry, self.is_allowed(address).into()));
         tally
-    }
-
-    pub(super) fn has_ever_reached_seed(&self) -> bool {
-        !self.scopes.confirmed.is_empty()
     }
 
     pub(super) fn get_seeds(&self) -> &BTreeSet<SocketAddr> {

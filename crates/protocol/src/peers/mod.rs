@@ -39,6 +39,7 @@ use std::time::Duration;
 use cistern_code::SliceId;
 use rand::{RngExt, SeedableRng};
 
+pub use book::is_seedless_book;
 pub use config::PeeringConfig;
 pub(crate) use connections::MAX_COPY_PEER_COUNT;
 pub use handshake::check_compatibility;

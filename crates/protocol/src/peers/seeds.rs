@@ -12,11 +12,6 @@ impl Peering {
         dialed.map(|(&address, _)| address).chain(self.find_seed_address(key))
     }
 
-    /// Whether the node, or an earlier process with its address book, has completed a handshake with a seed.
-    pub(crate) fn has_ever_reached_seed(&self) -> bool {
-        self.book.has_ever_reached_seed()
-    }
-
     /// The share of the seeds that `agrees` accepts, given an address and the key that a dial has found there.
     ///
     /// The addresses of a name share its vote, in the address family that agrees most. This node is no seed of its own,

@@ -125,7 +125,8 @@ impl Announcer {
         if !inventory.archived_epochs.is_empty() {
             (next.slice, next.slice_epochs) = (ARCHIVE_SLICE, limit_ranges(&inventory.archived_epochs));
         }
-        let key_claims = KeyClaims::new(inventory);
+        let key_claims =
+            KeyClaims::new(inventory, node.local.certificates.status.copied_certificate_count > 0);
         let window_heights = limit_ranges(&window_heights);
         if next == self.current && key_claims == self.key_claims && window_heights == self.window_heights {
             return;

@@ -113,8 +113,8 @@ pub enum CertificateJob {
     Evict(u64),
     /// List the handovers among these heights of one interval. Gives [`CertificateOutcome::Handovers`].
     FindHandovers(Range<u64>),
-    /// Record that these inherited blocks are first-hand. It has no outcome.
-    RecordFirstHand(Range<u64>),
+    /// Record whether these inherited blocks are first-hand. The last such job decides. It has no outcome.
+    RecordInherited { heights: Range<u64>, is_first_hand: bool },
 }
 
 /// A response with no proven lie.
@@ -147,8 +147,9 @@ pub enum CertificateOutcome {
     BundlesVerified(RangeSet<u64>),
     /// These blocks were posted or imported to a node without a schedule. It arrives unasked, and adds to earlier ones.
     FirstHand(Vec<Range<u64>>),
-    /// An earlier release stored the blocks below `next_height`, and there is no schedule. It arrives at the start.
-    Inherited { next_height: u64 },
+    /// An earlier release stored the blocks below `next_height`, and there is no schedule. It arrives at the start,
+    /// after `Changed` and `FirstHand`. `may_have_had_seed` is false only if the directory shows that it had none.
+    Inherited { next_height: u64, may_have_had_seed: bool },
     /// A submission had this many certificates outside the schedule. It arrives unasked.
     Unscheduled { certificate_count: u64 },
     /// The handovers whose headers are readable.

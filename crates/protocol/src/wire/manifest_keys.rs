@@ -24,6 +24,8 @@ pub struct KeyClaims {
     pub manifest_epochs: RangeSet<u64>,
     /// Its slices of the epochs below this may be copies that only the keys vouch for.
     pub copied_epoch_end: u64,
+    /// Whether it holds a certificate shard whose signatures it has not verified.
+    pub has_shard_copy: bool,
     /// The keys that it has disabled.
     pub reports: Vec<(PublicKey, Refutation)>,
 }
@@ -51,7 +53,7 @@ struct WireIndices {
 impl KeyClaims {
     /// The statements and the refuted manifest of a disabled key stay on offer, since a peer needs them to check the
     /// report.
-    pub(crate) fn new(inventory: &Inventory) -> Self {
+    pub(crate) fn new(inventory: &Inventory, has_shard_copy: bool) -> Self {
         let index = &inventory.statements;
         let limit_ranges =
             |set: &RangeSet<u64>, count| set.iter().take(count - 1).chain(set.last()).cloned().collect();
@@ -70,6 +72,7 @@ impl KeyClaims {
         let refuted_epochs = reports.iter().map(|(_, refuted)| refuted.epoch..refuted.epoch + 1).collect();
         Self {
             statements: statements.flatten().collect(),
+            has_shard_copy,
             manifest_epochs: limit_ranges(
                 &(&inventory.key_manifest_epochs | &refuted_epochs),
                 MAX_ANNOUNCED_RANGES,

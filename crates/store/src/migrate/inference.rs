@@ -86,8 +86,12 @@ impl Store {
         let file_count = get_interval(self.get_next_height().saturating_sub(1));
         let empty_intervals =
             &empty_intervals[..empty_intervals.partition_point(|&index| index < file_count)];
-        let is_required =
-            !records.is_earlier_version || self.genesis.get_declarations().certificates.is_some();
+        // Commit 43f87ef wrote the summaries only after it had written files, so even damaged ones show that loss.
+        let has_lost_all_files = self.directory.has_files(&[FileKind::CertificateSummaries])
+            && !self.directory.has_files(&[FileKind::Certificates]);
+        let is_required = !records.is_earlier_version
+            || has_lost_all_files
+            || self.genesis.get_declarations().certificates.is_some();
         if !empty_intervals.is_empty() && (is_required || self.is_dense(&held_intervals)?) {
             empty_intervals.iter().try_for_each(|&interval| self.require_whole_interval(interval))?;
         }

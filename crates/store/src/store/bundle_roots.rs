@@ -31,12 +31,10 @@ pub(super) struct VerifiedBundles {
 }
 
 impl Store {
-    /// Without a signed root no shard was copied, so those of an earlier release count as verified.
-    pub(super) fn load_verified_bundles(&self) -> Result<()> {
+    /// An earlier release copied no shard, so the migration marks all as verified.
+    pub(super) fn load_verified_bundles(&self, is_earlier_version: bool) -> Result<()> {
         let mut intervals: RangeSet<u64> = read_blob_value(&self.directory, VERIFIED_BUNDLES_BLOB)?;
-        if intervals.is_empty()
-            && self.list_statement_pages().iter().all(|page| page.topic != Topic::BundleRoot)
-        {
+        if is_earlier_version && intervals.is_empty() {
             let is_pruned =
                 |&interval: &u64| !self.get_interval_summary(interval).get_pruned_heights().is_empty();
             let pruned = (0..get_interval(self.get_next_height())).filter(is_pruned);

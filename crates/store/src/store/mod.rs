@@ -263,6 +263,7 @@ impl Store {
             _directory_lock: directory_lock,
         };
         store.load_requirements()?;
+        let is_earlier_version = old_records.as_ref().is_some_and(|records| records.is_earlier_version);
         if let Some(records) = old_records {
             store.derive_requirements(&records)?;
             let derived = (store.collect_requirements(), store.list_suspect_epochs());
@@ -276,7 +277,7 @@ impl Store {
         _ = store.record_epoch_ids();
         store.load_statements()?;
         store.load_key_copies()?;
-        store.load_verified_bundles()?;
+        store.load_verified_bundles(is_earlier_version)?;
         store.update_shard_indices();
         if let Err(error) = store.adopt_fork_evidence().and(store.link_detached_segments()) {
             tracing::warn!("{error}");

@@ -594,3 +594,16 @@ fn loss_of_an_emptied_file_beside_a_wholly_certified_interval_ends_once_its_cert
     assert_eq!(first_height, Some(257));
     assert_eq!(last_height, None);
 }
+
+#[test]
+fn damaged_summaries_show_that_all_certificate_files_were_deleted() {
+    for (has_summaries, expected_height) in [(false, None), (true, Some(1))] {
+        let chain = Chain::new(300, 1000);
+        let file_system = create_old_directory(&chain);
+        file_system.delete_file(CERTIFICATE_FILE);
+        if has_summaries {
+            file_system.add_file("headers/certificate-summaries", vec![0; 100]);
+        }
+        assert_eq!(chain.open_store(&file_system).find_lost_certificate(0..u64::MAX), expected_height);
+    }
+}

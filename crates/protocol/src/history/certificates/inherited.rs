@@ -7,19 +7,23 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::ops::Range;
 
-use super::shares_branch;
 use super::sync::claims_more;
+use super::{Certificates, run_job, shares_branch};
 use crate::fetch::Peer;
 use crate::peers::Peering;
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
+use crate::wire::certificate_job::CertificateJob;
+use crate::wire::event::Actions;
 use crate::wire::ids::PeerKey;
 
 const MAX_CLAIMANT_COUNT: usize = 256;
 
 #[derive(Debug)]
 pub(super) struct InheritedBlocks {
-    pub(super) heights: Range<u64>,
+    heights: Range<u64>,
+    may_have_had_seed: bool,
+    is_first_hand: bool,
     /// The seeds whose last announcement was a confirmation.
     confirming_seeds: BTreeSet<SocketAddr>,
     /// The peers that have claimed further certificates at the node's height. Only their own announcement removes them.
@@ -27,13 +31,14 @@ pub(super) struct InheritedBlocks {
 }
 
 impl InheritedBlocks {
-    pub(super) fn new(next_height: u64) -> Self {
-        Self { heights: 0..next_height, confirming_seeds: BTreeSet::new(), claimants: BTreeSet::new() }
+    pub(super) fn new(next_height: u64, may_have_had_seed: bool, is_first_hand: bool) -> Self {
+        let (confirming_seeds, claimants) = Default::default();
+        Self { heights: 0..next_height, may_have_had_seed, is_first_hand, confirming_seeds, claimants }
     }
 
-    /// Returns whether no peer claims a further certificate, and every seed confirms that. A directory whose address book
-    /// records no seed needs no confirmation.
-    pub(super) fn review_peers(&mut self, node: &NodeState, peering: &Peering, fetcher: &Fetcher) -> bool {
+    /// Returns whether no peer claims a further certificate, and every seed confirms that. A directory that has never
+    /// had a seed needs no confirmation.
+    fn review_peers(&mut self, node: &NodeState, peering: &Peering, fetcher: &Fetcher) -> bool {
         let confirms = |peer: &Peer| {
             shares_branch(peer)
                 && !peer.is_syncing()
@@ -62,10 +67,50 @@ impl InheritedBlocks {
                 Some(share) => share >= 1.0,
                 // Its only seed is this node.
                 None if node.config.has_seeds => !peering.is_resolving_seeds(),
-                None => !peering.has_ever_reached_seed(),
+                None => !self.may_have_had_seed,
             };
         self.claimants.iter().all(|&key| peering.is_banned(key))
             && !peers.iter().any(|peer| claims_more(node, peer))
             && is_confirmed_by_seeds
+    }
+}
+
+impl Certificates {
+    pub(super) fn review_inherited_blocks(
+        &mut self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
+        actions: &mut Actions,
+    ) {
+        let unconfirmed = self.inherited.as_mut().filter(|inherited| !inherited.is_first_hand);
+        if unconfirmed.is_some_and(|inherited| inherited.review_peers(node, peering, fetcher))
+            && self.is_complete(node, peering, fetcher)
+            && !self.catch_up.awaits_announcement(fetcher)
+        {
+            self.record_inherited_blocks(actions, true);
+        }
+    }
+
+    /// A new certificate of an inherited block proves that the confirmation was false, so a new one is required.
+    pub(super) fn handle_added_certificate(&mut self, actions: &mut Actions, height: u64) {
+        if self
+            .inherited
+            .as_ref()
+            .is_some_and(|blocks| blocks.is_first_hand && blocks.heights.contains(&height))
+        {
+            self.record_inherited_blocks(actions, false);
+        }
+    }
+
+    fn record_inherited_blocks(&mut self, actions: &mut Actions, is_first_hand: bool) {
+        let Some(inherited) = &mut self.inherited else { return };
+        let heights = inherited.heights.clone();
+        *inherited = InheritedBlocks::new(heights.end, inherited.may_have_had_seed, is_first_hand);
+        match is_first_hand {
+            true => self.deliveries.first_hand_heights.insert(heights.clone()),
+            false => self.deliveries.first_hand_heights.remove(heights.clone()),
+        }
+        run_job(actions, CertificateJob::RecordInherited { heights, is_first_hand });
     }
 }

@@ -50,7 +50,6 @@ pub(crate) struct Certificates {
     shards: Shards,
     deliveries: Deliveries,
     catch_up: CatchUp,
-    /// Until they are first-hand.
     inherited: Option<InheritedBlocks>,
     /// Whether the scan of an output file needs certificates. It reads those of several intervals at once.
     pub(crate) is_scanning: bool,
@@ -140,6 +139,11 @@ impl Certificates {
             CertificateOutcome::Changed(summaries) => {
                 for (interval, summary) in summaries {
                     let previous = node.local.certificates.get_summary(interval);
+                    let added_heights = summary.get_held_heights() - previous.get_held_heights();
+                    if let Some(height) = added_heights.find_next_height(get_interval_heights(interval).start)
+                    {
+                        self.handle_added_certificate(actions, height);
+                    }
                     if node.local.certificates.set_summary(interval, summary) {
                         // Each claim was relative to the certificates that the node held then.
                         (self.sync, self.catch_up) = Default::default();
@@ -159,8 +163,10 @@ impl Certificates {
                 node.local.certificates.set_verified_intervals(intervals)
             }
             CertificateOutcome::FirstHand(heights) => self.deliveries.first_hand_heights.extend(heights),
-            CertificateOutcome::Inherited { next_height } => {
-                self.inherited = Some(InheritedBlocks::new(next_height))
+            CertificateOutcome::Inherited { next_height, may_have_had_seed } => {
+                let is_first_hand =
+                    self.deliveries.first_hand_heights.gaps(&(0..next_height)).next().is_none();
+                self.inherited = Some(InheritedBlocks::new(next_height, may_have_had_seed, is_first_hand))
             }
             CertificateOutcome::Unscheduled { certificate_count } => {
                 node.local.certificates.status.unscheduled_certificate_count += certificate_count;
@@ -245,14 +251,7 @@ impl Certificates {
         if is_review_due {
             fetcher.requests.polls.schedule_poll(Requester::Certificates);
             self.catch_up.update(node, peering, fetcher, &self.sync, self.shards.is_adopting());
-            if self.inherited.as_mut().is_some_and(|inherited| inherited.review_peers(node, peering, fetcher))
-                && self.is_complete(node, peering, fetcher)
-                && !self.catch_up.awaits_announcement(fetcher)
-                && let Some(InheritedBlocks { heights, .. }) = self.inherited.take()
-            {
-                self.deliveries.first_hand_heights.insert(heights.clone());
-                run_job(actions, CertificateJob::RecordFirstHand(heights));
-            }
+            self.review_inherited_blocks(node, peering, fetcher, actions);
         }
         if !fetcher.take_poll(node, Requester::Certificates) {
             return;

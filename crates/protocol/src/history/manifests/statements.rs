@@ -32,7 +32,8 @@ impl StatementSync {
         mut claims: KeyClaims,
     ) {
         let Some(peer) = fetcher.peers.get_mut(connection) else { return };
-        peer.may_have_shard_copy |= claims.statements.iter().any(|claim| claim.topic == Topic::BundleRoot);
+        peer.may_have_shard_copy |=
+            claims.has_shard_copy || claims.statements.iter().any(|claim| claim.topic == Topic::BundleRoot);
         // A node keeps one claim for each of its own keys and each topic, which bounds the memory of a connection.
         let (index, mut seen) = (&node.local.get_inventory().statements, BTreeSet::new());
         claims

@@ -321,17 +321,49 @@ fn refusal_without_a_schedule_names_each_remedy() {
     }
 }
 
-/// Returns whether a node delivers an inherited block that has no certificate. Seed `n` is peer `n`, or else unreachable.
-fn delivers_inherited_block(peers: &[Vec<ScriptedPeer>], seed_indices: &[u8], timeout_s: u32) -> bool {
+/// Seed `n` is peer `n`, or else unreachable.
+fn start_upgraded_node(peers: &[Vec<ScriptedPeer>], seed_indices: &[u8], may_have_had_seed: bool) -> Harness {
     let tip = Some(Tip { height: 299, id: BLOCK_ID, timestamp_ms: 0 });
     let peers = peers.concat().into_iter().map(|peer| ScriptedPeer { tip: peer.tip.or(tip), ..peer });
     let config = Config { has_seeds: !seed_indices.is_empty(), ..create_config() };
-    let mut harness = start_node(config, &[peers.collect()]).open_stream();
+    let mut harness = start_node(config, &[peers.collect()]);
     let seeds = seed_indices.iter().map(|&index| ([127, 1, index, 1], 1000 + u16::from(index)).into());
     harness.events.retain(|event| !matches!(event, Event::SeedsResolved(_)));
     harness.events.push_front(Event::SeedsResolved(Vec::from_iter(seeds).into()));
-    harness.events.push_back(create_outcome(CertificateOutcome::Inherited { next_height: 300 }));
-    harness.run_for(timeout_s * SECOND).has_delivered
+    harness
+        .events
+        .push_back(create_outcome(CertificateOutcome::Inherited { next_height: 300, may_have_had_seed }));
+    harness
+}
+
+/// Returns whether a node delivers an inherited block that has no certificate.
+fn delivers_inherited_block(peers: &[Vec<ScriptedPeer>], seed_indices: &[u8], timeout_s: u32) -> bool {
+    start_upgraded_node(peers, seed_indices, false).open_stream().run_for(timeout_s * SECOND).has_delivered
+}
+
+#[test]
+fn node_that_may_have_had_a_seed_delivers_no_inherited_block_without_one() {
+    assert!(
+        !start_upgraded_node(&[list_deniers(16)], &[], true)
+            .open_stream()
+            .run_for(300 * SECOND)
+            .has_delivered
+    );
+}
+
+#[test]
+fn new_certificate_of_an_inherited_block_revokes_the_confirmation_of_the_seeds() {
+    for (added_height, is_expected) in [(4, false), (300, true)] {
+        let mut harness = start_upgraded_node(&[list_deniers(1)], &[1], true);
+        harness.run_for(90 * SECOND);
+        harness.events.push_back(Event::Disconnected(ConnectionId(1)));
+        let raw_heights = HeightMask::from_iter(
+            HELD_HEIGHTS.into_iter().filter(|_| added_height < 256).chain([added_height]),
+        );
+        let summaries = vec![(added_height / 256, IntervalSummary { raw_heights, ..Default::default() })];
+        harness.events.push_back(create_outcome(CertificateOutcome::Changed(summaries)));
+        assert_eq!(harness.open_stream().run_for(300 * SECOND).has_delivered, is_expected, "{added_height}");
+    }
 }
 
 #[test]

@@ -8,12 +8,13 @@ use super::network::create_set;
 use crate::certificates::harness::*;
 
 #[test]
-fn sender_of_a_false_shard_is_banned_only_if_it_claims_no_signed_bundle_root() {
-    for (topic, has_departed, expected_ban_count) in [
-        (Topic::Manifest, false, 64),
-        (Topic::Manifest, true, 64),
-        (Topic::BundleRoot, false, 0),
-        (Topic::BundleRoot, true, 0),
+fn sender_of_a_false_shard_is_banned_only_if_it_claims_neither_a_copy_nor_a_signed_bundle_root() {
+    for (topic, has_shard_copy, has_departed, expected_ban_count) in [
+        (Topic::Manifest, false, false, 64),
+        (Topic::Manifest, false, true, 64),
+        (Topic::Manifest, true, false, 0),
+        (Topic::BundleRoot, false, false, 0),
+        (Topic::BundleRoot, false, true, 0),
     ] {
         let senders = list_distinct_holders(&create_bundle(20, FORGED_VARIANT), 64);
         let summary = IntervalSummary { raw_heights: HeightMask::from_iter([1]), ..Default::default() };
@@ -22,7 +23,7 @@ fn sender_of_a_false_shard_is_banned_only_if_it_claims_no_signed_bundle_root() {
         // The node's genesis file lacks this key.
         let signed = SignedIndices { generation: 0, indices: create_set(0..1) };
         let statements = vec![StatementClaim { key: [7; 32], topic, signed }];
-        let claims = Box::new(KeyClaims { statements, ..KeyClaims::default() });
+        let claims = Box::new(KeyClaims { statements, has_shard_copy, ..KeyClaims::default() });
         harness.events.extend(connections.iter().map(|&connection| Event::Received {
             connection,
             message: Message::Control(Control::KeyClaims(claims.clone())),
