@@ -15,7 +15,13 @@ import tempfile
 from pathlib import Path
 
 SCENARIO_DIRECTORY = Path(__file__).parent.parent / "scenarios"
-LEDGER_KEYS = "[ledger]\nvalidator_count = 150\nhandover_interval = 50\ncertificate_interval = 1\n"
+# With a manifest key, stored nodes start with certificate shards. Otherwise each would first verify all certificates.
+LEDGER_KEYS = """[ledger]
+validator_count = 150
+handover_interval = 50
+certificate_interval = 1
+manifest_key_count = 1
+"""
 
 
 def main() -> None:
@@ -23,6 +29,7 @@ def main() -> None:
         sys.exit(__doc__)
     binary, ledger, seed = sys.argv[1:]
     rebuild_text = (SCENARIO_DIRECTORY / "fat-pipe.toml").read_text().replace("[ledger]\n", LEDGER_KEYS)
+    rebuild_text = rebuild_text.replace("timeout_s = 40", "timeout_s = 90")
     join_text = (SCENARIO_DIRECTORY / "handovers.toml").read_text()
     join_text = re.sub(r'name = "rebuilder".*(name = "copier"\ncount) = 1', r"\1 = 16", join_text, flags=re.DOTALL)
     for group_name, text in [("newcomer", rebuild_text), ("copier", join_text)]:
@@ -32,7 +39,8 @@ def main() -> None:
             command = [binary, "run", str(scenario_path), "--seed", seed, "--report", str(report_path)]
             result = subprocess.run(command, capture_output=True, text=True)
             if result.returncode != 0:
-                sys.exit(result.stderr[-500:] + result.stdout[-1000:])
+                print(f"{ledger} seed {seed} {group_name} failed: {result.stderr[-200:]}{result.stdout[-400:]}")
+                continue
             group = json.loads(report_path.read_text())["groups"][group_name]
             times = group["ready_s"]
             print(
