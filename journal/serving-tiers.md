@@ -51,6 +51,16 @@ A lone newcomer has only new connections, so that probation put it behind greedy
 The second pair also differs by standing requests and other commits. Newcomers had got 11 MB/s until the returning nodes were ready, and were
 then bound by their downlinks. On a long history, a returning node still has the greatest weight.
 
+## A fed node beside a foreign upload
+
+The tiers broke `checks/regressions/beside_upload.py`, which had not been run with them. Four TCP uploads keep a queue of a second on the source's
+uplink. The slots shrink to their minimum, so one piece left in each round trip: 2 to 3 Mbit/s for a chain of 8, and 0 of 12 followers were ready.
+
+Slots protect a follower's own requests. A node that the ledger feeds has none, and may be the only source. So the first copy of each
+piece needs no slot once two consecutive bodies have come from no peer. That bounds the unpaced upload by the chain's rate. The script then passes
+with a lag of 2 blocks and 10 Mbit/s, and `route_change.py` with 26. Two other rules were rejected by argument. "No peer announces the block" lets one
+liar close the exemption. "Any posted body" would fill a thin follower's buffer for 16 s whenever a ledger happens to post to it.
+
 ## Open
 
 - Greedy peers still get 3% of the uplinks, and poisoners 8%. One that claims `Syncing` and keeps its key has the share of a joiner.

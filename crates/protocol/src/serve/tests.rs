@@ -518,6 +518,7 @@ fn client_gets_half_of_its_share_beside_greedy_ones_with_four_shares() {
                 group,
                 class,
                 tier: None,
+                is_first_fed_copy: false,
                 weight,
                 byte_count: DROPLET_BYTES,
             },

@@ -101,3 +101,33 @@ fn client_that_stores_the_epoch_gets_a_full_share_of_its_first_droplets_and_then
     assert!(count_reads(&served_indices[..2 * clients.len()]) >= 2, "{served_indices:?}");
     assert!((5..RESPONSE_COUNT / 20).contains(&count_reads(&served_indices)), "{served_indices:?}");
 }
+
+#[test]
+fn one_copy_of_each_fed_piece_starts_although_the_slots_are_full() {
+    const PIECE_COUNT: u8 = 16;
+    let count_started_responses = |first_fed_height| {
+        let (mut server, actions, now) =
+            (ServeQueue::new(MAX_UNSENT_BYTES), &mut Actions::default(), Duration::ZERO);
+        server.set_chain(1, 0, Load::Idle);
+        server.set_first_fed_height(first_fed_height);
+        let mut started_count = 0;
+        for client_index in 0..2 * PIECE_COUNT {
+            let connection = ConnectionId(client_index.into());
+            let request = Request::BodyPiece { height: 0, index: client_index % PIECE_COUNT };
+            let client = (connection, &create_peer(connection), STANDING);
+            server.handle_request(now, client, RequestId(0), request, actions);
+            // Sockets take each response, but no echo returns to free a slot.
+            while let Some(action) = actions.pop() {
+                if let Action::Run(Job::Serve { connection, id, .. }) = action {
+                    started_count += 1;
+                    server.handle_served(now, (connection, id), Ok(vec![0; RESPONSE_BYTES].into()), actions);
+                    server.handle_sent(now, (connection, id), actions);
+                }
+            }
+        }
+        started_count
+    };
+    let slot_count = count_started_responses(1);
+    assert!(slot_count < PIECE_COUNT / 2, "{slot_count}");
+    assert_eq!(count_started_responses(0), PIECE_COUNT + slot_count);
+}

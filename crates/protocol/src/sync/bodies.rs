@@ -31,6 +31,8 @@ pub(crate) struct BodyFetcher {
     pub(crate) probe: OfferProbe,
     /// The blocks that have appeared while the node was following the headers.
     new_heights: Range<u64>,
+    /// One more than the greatest height of which a peer has supplied a verified body or piece.
+    supplied_end_height: u64,
     /// What the last poll has left to [`Self::poll_deferred`].
     deferred_heights: Vec<Range<u64>>,
     /// The memory that the fetch of the raw window has beyond the limit for bodies.
@@ -46,6 +48,12 @@ impl BodyFetcher {
     /// The time since the incomplete body at `height` last gained a piece.
     pub(crate) fn get_piece_age(&self, now: Duration, height: u64) -> Option<Duration> {
         Some(now - self.partial_bodies.get_updated_at(height)?)
+    }
+
+    /// The new bodies from this height on, and the one before it, can only have been posted. A single posted body does
+    /// not count: its node still depends on its own requests, which an unpaced upload would delay.
+    pub(crate) fn get_first_fed_height(&self) -> u64 {
+        self.supplied_end_height.max(self.new_heights.start + 1) + 1
     }
 
     pub(crate) fn handle_response(
@@ -80,6 +88,11 @@ impl BodyFetcher {
     ) {
         if result.is_ok() {
             self.probe.record_verified_response(source, request);
+            self.supplied_end_height = self.supplied_end_height.max(match request {
+                Request::Bodies { heights } => heights.end,
+                Request::BodyPiece { height, .. } => height + 1,
+                _ => 0,
+            });
         }
         if let Some((pieces, byte_count)) =
             fetcher.end_verification(node, peering, actions, (Requester::Bodies, source), request, result)

@@ -23,6 +23,7 @@ impl Protocol {
             node.local.get_epoch_count(),
             self.load.get_load(),
         );
+        self.serving.set_first_fed_height(self.bodies.get_first_fed_height());
         self.headers.poll(node, peering, fetcher, actions);
     }
 
