@@ -9,7 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from client_support import IS_CONTROL, VariableChain, create_validator_keys
-from harness import Node, Verdict, require_condition, run_long_check
+from harness import Node, Verdict, omit_schedules, require_condition, run_long_check
 
 HANDOVER_COUNT = 500
 VALIDATOR_COUNT = 100
@@ -18,6 +18,8 @@ BODY_BYTES = 16_000
 
 
 def check_abandoned_proofs() -> Verdict:
+    # A schedule would either refuse the POST without the late certificate, or not keep that certificate.
+    omit_schedules()
     chain = VariableChain(
         ledger="rotating", block_interval_ms=60_000, max_block_bytes=BODY_BYTES, validator_count=VALIDATOR_COUNT
     )
