@@ -23,7 +23,7 @@ leaf, because the part count fixes the depth. No cryptographer has reviewed this
 
 It assumes parts of exactly 64 KiB and the canonical protobuf. A certified block without them is refused by `feed`, and stops the network.
 
-The block id is the hash of the whole `BlockID`. CometBFT's block hash would be friendlier in a pin, but does not cover the parts.
+The block id is a hash of the whole `BlockID`. CometBFT's block hash would be friendlier in a pin, but does not cover the parts.
 
 ## Handovers
 
@@ -48,22 +48,56 @@ A certificate carries its own changes from the last handover. Proofs and fork ch
 
 ## The storage cap
 
-`generate_cometbft_chain genesis.toml 11000 34000`, then `import`: 50.3 KB blocks, 150 validators, a change in every second block.
+The target is 1.5% with 50 KB blocks, 150 validators and a change in every second block: 750 bytes a block. With 1,024 symbols the
+slice takes 595 to 620 of them. Measured figures are from `generate_cometbft_chain genesis.toml 11000 34000 SYMBOL_COUNT` and
+`generate_chain --ledger standard --validator-count 150 --handover-interval 2 --max-block-bytes 100000`, then `import`.
 
-| Ledger | Headers, bytes a block | With the slice |
+| CometBFT | Headers, bytes a block | With the slice |
 | --- | --- | --- |
-| CometBFT, each change a handover (computed) | 9,200 | 19.5% |
-| **CometBFT** | 533 | 2.30% |
-| Standard, a handover in every second block (computed) | 5,800 | 12.7% |
-| What the cap allows | 130 to 160 | 1.5% |
+| Each change a handover (computed) | 9,200 | 19.5% |
+| Changes in headers | 533 | 2.30% |
+| And Zstandard on each complete segment (computed) | 355 | 1.95% |
+| And no `last_block_id` | 291 | 1.82% |
+| **And 1,792 symbols** | 291 | 1.26% |
+| The 533 bytes with 3,584 symbols (computed) | 533 | 1.48% |
 
-**The target of 1.5% is missed.** A CometBFT header has ten hashes that differ in each block. Replacing the fields that a node does
-not read by Merkle nodes would leave about 330 bytes, and `header` would then need the body. No form that verifies by itself fits.
-The standard ledger with the same changes and bound would take about 300 bytes, since its validators have equal weights, and each change
-replaces a key. It would also lower its threshold from two thirds to a half, so it keeps plain handovers.
+| Standard ledger | Headers, bytes a block | With the slice |
+| --- | --- | --- |
+| Each change a handover (computed) | 5,800 | 12.7% |
+| Replacements of up to a sixth, compressed | 215 | 1.61% |
+| **And 1,280 symbols** | 215 | 1.37% |
+| Replacements of up to a third, with 1,024 symbols (computed) | 160 | 1.50% |
 
-What remains is for nodes to keep only a root and a length for each sealed block, and the headers as coded bundles like certificates.
-Header sync, proofs, fork checks and the RPC would all have to fetch those bundles. It is not built.
+The first attempt ended at 2.30%, with the conclusion that no header which verifies by itself fits. That holds only for 1,024 symbols: a
+CometBFT header has four unpredictable hashes and a length proof, 190 bytes, where 130 are left. The wrong assumption was that the slice
+is fixed. It is 12 symbols, so `symbol_count` trades its size for the number of nodes that a network needs, and the smaller headers halve
+that price. `cometbft genesis` takes the least count that fits with the worst padding, which is why 1,536 is not chosen.
+
+The test chain first had one value in six hash fields, one proposer and equal vote times. That would have flattered compression, so it
+now has the entropy of a busy chain.
+
+A block id was SHA-256 of the `BlockID`, and each header repeated its parent's 72 bytes, which no compressor can derive. With a zero byte
+before it, the id is the leaf that the next header's Merkle tree needs. The RPC rebuilds the field from the parent.
+
+A codec for each ledger would save about 20 more bytes, or 16 beyond that by recomputing `next_validators_hash` at about 13 ms for each
+segment read (both computed). Zstandard serves all ledgers. Deflate's window of 32 KiB does not reach from a handover to the set before it.
+
+A header of the standard ledger repeats all replacements since the last handover, 440 bytes on average, which compression removes on
+disk. So the id covers them, certificates keep their format, and a proof needs only handovers. A forger needs half of the keys instead
+of two thirds, as on CometBFT; a third already suffices to certify two branches.
+
+Headers as coded bundles, like certificates, would fit with 1,024 symbols. It was not built: header sync, the repair of a store, proofs,
+fork checks and every check of a symbol would depend on a decoding from about 85 peers, where today one honest peer is enough.
+
+## Proofs and forks
+
+The id does not cover a header's changes, and a proof had only handovers, so a proof could carry false changes in its record. Now
+`verify_proof` checks the block's transition. Where that needs earlier changes, the proof has the headers since the last handover. They
+need no authentication of their own, since the block's `validators_hash` fixes their result.
+
+A commit is encoded against its own handover's set. The present validators with other powers therefore did not verify an old fork's
+commit, and counted as retired. The test is now whether its signers hold two thirds of the present power. Comparing the members of the
+two sets would be wrong: one retired validator with 70% of the old power could then halt the network.
 
 ## Epochs
 

@@ -31,6 +31,7 @@ fn create_protocol(now: Now) -> Protocol {
         certificate_schedule: None,
         join: Default::default(),
         allows_missing_certificates: false,
+        compact_header_bytes: 44,
         split_alignment: Some(1024),
         read_budget_bytes: 1 << 20,
         decode_budget_bytes: 1 << 30,

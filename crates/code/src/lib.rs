@@ -47,8 +47,9 @@ pub use manifest::{
 };
 pub use packing::get_max_symbol_bytes;
 pub use parameters::{
-    CodingError, DEFAULT_CERTIFICATE_BUDGET, MIN_MEAN_BLOCK_BYTES, ManifestSizeError, STORAGE_CAP_PER_MILLE,
-    StorageCapError, check_manifest_size, check_storage_cap, get_certificate_budget, validate_coding,
+    CodingError, DEFAULT_CERTIFICATE_BUDGET, MAX_FITTED_SYMBOL_COUNT, MIN_MEAN_BLOCK_BYTES,
+    ManifestSizeError, STORAGE_CAP_PER_MILLE, StorageCapError, check_manifest_size, check_storage_cap,
+    fit_coding, get_certificate_budget, validate_coding,
 };
 pub use peel::{DropletIndex, PeelGraph, Plan, PlanStep};
 pub use sample::DropletSample;

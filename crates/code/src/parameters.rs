@@ -15,8 +15,8 @@ pub const DEFAULT_CERTIFICATE_BUDGET: u64 = DISK_BLOCK_BYTES;
 const MIN_SHARD_BYTES: u64 = 384;
 /// The storage cap is promised from this mean block size on. Below it, the headers are too large a share.
 pub const MIN_MEAN_BLOCK_BYTES: u64 = 16_000;
-/// A stored header of a built-in ledger, with its share of a checkpoint's certificate and of a certificate shard.
-const STORED_HEADER_BYTES: u64 = 48;
+/// [`fit_coding`] considers no more symbols. A network with these needs about 820 nodes before it prunes.
+pub const MAX_FITTED_SYMBOL_COUNT: u16 = 4096;
 /// The index, the checksums and the droplet hashes of a small slice file.
 const SLICE_INDEX_BYTES: u64 = 600;
 /// An epoch of more blocks is not packed on trial. The bound on its symbol size is tight enough.
@@ -125,6 +125,21 @@ pub fn check_storage_cap(genesis: &Genesis, block_bytes: u64) -> Result<(), Stor
     Err(StorageCapError { epoch_bytes, block_bytes, percent, min_epoch_mib })
 }
 
+/// Returns the coding of `genesis` with the fewest symbols that keep the storage cap, with headers and manifests, for a mean
+/// block of `block_bytes`. A network needs nodes in proportion to its symbols.
+pub fn fit_coding(genesis: &Genesis, block_bytes: u64) -> Option<CodingParameters> {
+    let epoch_bytes = genesis.coding.epoch_bytes;
+    let header_bytes = epoch_bytes / block_bytes.max(1) * genesis.ledger.estimate_stored_header_bytes();
+    let symbol_counts = (CodingParameters::default().symbol_count..=MAX_FITTED_SYMBOL_COUNT).step_by(256);
+    symbol_counts
+        .map(|count| CodingParameters { epoch_bytes, ..CodingParameters::with_symbol_count(count) })
+        .find(|&coding| {
+            let genesis = Genesis { coding, ..genesis.clone() };
+            check_manifest_size(&genesis)
+                .is_ok_and(|byte_count| byte_count + header_bytes <= count_spare_bytes(&genesis))
+        })
+}
+
 fn compute_stored_percent(genesis: &Genesis, epoch_bytes: u64, block_bytes: u64) -> f64 {
     let block_count = epoch_bytes.div_ceil(block_bytes);
     let body_bytes = block_count * block_bytes;
@@ -134,7 +149,8 @@ fn compute_stored_percent(genesis: &Genesis, epoch_bytes: u64, block_bytes: u64)
     let symbol_bytes =
         packing.flatten().map_or_else(|| get_max_symbol_bytes(genesis, body_bytes), |(size, _)| size);
     let slice_bytes = u64::from(SLICE_DROPLET_COUNT) * symbol_bytes + SLICE_INDEX_BYTES;
-    (slice_bytes + block_count * STORED_HEADER_BYTES) as f64 * 100.0 / body_bytes as f64
+    (slice_bytes + block_count * genesis.ledger.estimate_stored_header_bytes()) as f64 * 100.0
+        / body_bytes as f64
 }
 
 /// A network's manifests do not fit beside its slices.

@@ -6,7 +6,7 @@ use cistern_ledger::CHECKPOINT_INTERVAL;
 use prost::Message;
 
 use crate::certificate::encode_certificate;
-use crate::header::{CompactFields, build_block_id, put_section};
+use crate::header::{CompactFields, build_block_id, hash_block_id, put_section};
 use crate::ledger::write_prefix;
 use crate::parts::{PartSet, hash_parts, prove_length};
 use crate::proto::{Block, BlockId, Commit, Header};
@@ -55,7 +55,8 @@ impl EncodedBlock {
     fn new(block: &Block) -> Option<Self> {
         let (header, body) = (block.header.clone()?, block.encode_to_vec());
         let length_proof = prove_length(&body, &hash_parts(&body));
-        let id = build_block_id(&header, &PartSet::take_proof(&mut &length_proof[..])?);
+        let id =
+            build_block_id(&header, get_parent_id(&header), &PartSet::take_proof(&mut &length_proof[..])?);
         Some(Self { id, header, length_proof, body })
     }
 
@@ -68,6 +69,10 @@ impl EncodedBlock {
             ))
         })
     }
+}
+
+fn get_parent_id(header: &Header) -> cistern_ledger::BlockId {
+    hash_block_id(&header.last_block_id.clone().unwrap_or_default())
 }
 
 /// Returns the hash and the part-set header of `block`, or `None` if it has no header.
@@ -153,7 +158,7 @@ impl Converter {
     fn write_record(
         &mut self,
         source: &dyn Source,
-        block: EncodedBlock,
+        mut block: EncodedBlock,
         is_certified: bool,
         output: &mut Vec<u8>,
     ) -> Result<(), SourceError> {
@@ -163,10 +168,11 @@ impl Converter {
             .transpose()?;
         let Validators { trusted, present } = &self.validators;
         let certificate = commit.map(|(_, commit)| encode_certificate(trusted, present, &commit));
+        let parent_id = block.header.last_block_id.take_if(|_| self.next_height > self.first_height);
         let mut compact = block.length_proof;
         put_section(&mut compact, &block.header.encode_to_vec());
         put_section(&mut compact, &transition);
-        write_prefix(&compact, certificate.as_ref(), output);
+        write_prefix(&compact, parent_id.as_ref().map(hash_block_id), certificate.as_ref(), output);
         output.extend_from_slice(&block.body);
         (self.next_height, self.validators) = (self.next_height + 1, next_validators);
         Ok(())

@@ -6,6 +6,7 @@ use cistern_ledger::{
     BlockPin, CHECKPOINT_INTERVAL, CertificateSchedule, ChainId, CodingParameters, Declarations, Genesis,
     HeightOffset, ManifestKeys,
 };
+use prost::Message;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -24,6 +25,7 @@ const UNLIMITED_BLOCK_BYTES: u32 = 100 << 20;
 const DEFAULT_MAX_VALIDATOR_COUNT: u16 = 300;
 /// The newest blocks over which the interval is measured.
 const SAMPLE_BLOCK_COUNT: u64 = 1000;
+const SIZE_SAMPLE_COUNT: u64 = 100;
 
 /// A genesis file is not valid.
 #[derive(Debug, thiserror::Error)]
@@ -99,6 +101,16 @@ impl RpcClient {
         result.map_err(|error| {
             SourceError::Unavailable(format!("{error}; with --first-height, /genesis is not needed"))
         })
+    }
+
+    /// Returns the mean length of blocks that are spread evenly from `first_height` to the tip.
+    pub fn measure_block_bytes(&self, first_height: u64) -> Result<u64, SourceError> {
+        let block_count = self.fetch_latest_height()?.saturating_sub(first_height) + 1;
+        let sample_count = block_count.min(SIZE_SAMPLE_COUNT);
+        let fetch_length = |index| {
+            Ok(self.fetch_block(first_height + index * block_count / sample_count)?.1.encoded_len() as u64)
+        };
+        Ok((0..sample_count).map(fetch_length).sum::<Result<u64, SourceError>>()? / sample_count)
     }
 
     fn measure_interval_ms(&self, first_height: u64) -> Result<u64, SourceError> {

@@ -2,15 +2,15 @@
 //!
 //! ```text
 //! compact = length proof | u32 length | protobuf Header | u32 length | transition
-//! id      = SHA-256(protobuf BlockID)
+//! id      = SHA-256(0 | protobuf BlockID)
 //! ```
 //!
-//! A `BlockID` is the header's hash and the root of the block's parts. Commits and the next header name both.
+//! A `BlockID` is the header's hash and the root of the block's parts. Commits and the next header name both. An id is the
+//! leaf hash of `last_block_id` in the next header's Merkle tree, so only the first header includes that field.
 
 use bytes::{Buf, BufMut};
 use cistern_ledger::{BlockId, Header};
 use prost::Message;
-use sha2::{Digest, Sha256};
 
 use crate::merkle::{self, Hash};
 use crate::parts::PartSet;
@@ -59,46 +59,51 @@ impl<'a> CompactFields<'a> {
         // A missing message would have the hash of an empty one.
         let is_complete = header.version.is_some()
             && header.time.is_some()
-            && header.last_block_id.as_ref()?.part_set_header.is_some();
+            && header.last_block_id.as_ref().is_none_or(|id| id.part_set_header.is_some());
         (is_complete && header.encode_to_vec() == self.header_bytes).then_some(header)
     }
 }
 
-/// Returns CometBFT's header and `BlockID` of `header`, which must be from this ledger.
+/// Returns CometBFT's header and `BlockID` of `header`, which must be from this ledger. Only the first header has its
+/// `last_block_id`.
 pub(crate) fn decode_header(header: &Header) -> (proto::Header, proto::BlockId) {
     let fields = CompactFields::from_header(header);
-    let header = fields.parse_header().expect("expand_header has parsed the header");
-    let block_id = build_block_id(&header, &fields.parts);
-    (header, block_id)
+    let proto_header = fields.parse_header().expect("expand_header has parsed the header");
+    let block_id = build_block_id(&proto_header, header.parent_id, &fields.parts);
+    (proto_header, block_id)
 }
 
-pub(crate) fn build_block_id(header: &proto::Header, parts: &PartSet) -> proto::BlockId {
-    proto::BlockId { hash: hash_header(header).into(), part_set_header: Some(parts.to_proto()) }
+/// `parent_id` stands for `last_block_id` if `header` lacks that.
+pub(crate) fn build_block_id(header: &proto::Header, parent_id: BlockId, parts: &PartSet) -> proto::BlockId {
+    proto::BlockId { hash: hash_header(header, parent_id).into(), part_set_header: Some(parts.to_proto()) }
 }
 
 pub(crate) fn hash_block_id(block_id: &proto::BlockId) -> BlockId {
-    BlockId(Sha256::digest(block_id.encode_to_vec()).into())
+    BlockId(merkle::hash_leaf(&block_id.encode_to_vec()))
 }
 
 /// The leaves are the fields as messages; prost encodes a scalar as its protobuf wrapper type, as CometBFT does.
-fn hash_header(header: &proto::Header) -> Hash {
-    let fields = [
-        header.version.unwrap_or_default().encode_to_vec(),
-        header.chain_id.encode_to_vec(),
-        header.height.encode_to_vec(),
-        header.time.unwrap_or_default().encode_to_vec(),
-        header.last_block_id.as_ref().map(Message::encode_to_vec).unwrap_or_default(),
-        header.last_commit_hash.encode_to_vec(),
-        header.data_hash.encode_to_vec(),
-        header.validators_hash.encode_to_vec(),
-        header.next_validators_hash.encode_to_vec(),
-        header.consensus_hash.encode_to_vec(),
-        header.app_hash.encode_to_vec(),
-        header.last_results_hash.encode_to_vec(),
-        header.evidence_hash.encode_to_vec(),
-        header.proposer_address.encode_to_vec(),
-    ];
-    merkle::compute_root(&fields.map(|field| merkle::hash_leaf(&field)))
+fn hash_header(header: &proto::Header, parent_id: BlockId) -> Hash {
+    merkle::compute_root(&[
+        hash_field(&header.version.unwrap_or_default()),
+        hash_field(&header.chain_id),
+        hash_field(&header.height),
+        hash_field(&header.time.unwrap_or_default()),
+        header.last_block_id.as_ref().map_or(parent_id, hash_block_id).0,
+        hash_field(&header.last_commit_hash),
+        hash_field(&header.data_hash),
+        hash_field(&header.validators_hash),
+        hash_field(&header.next_validators_hash),
+        hash_field(&header.consensus_hash),
+        hash_field(&header.app_hash),
+        hash_field(&header.last_results_hash),
+        hash_field(&header.evidence_hash),
+        hash_field(&header.proposer_address),
+    ])
+}
+
+fn hash_field(field: &impl Message) -> Hash {
+    merkle::hash_leaf(&field.encode_to_vec())
 }
 
 /// Returns `None` for a time before 1970.

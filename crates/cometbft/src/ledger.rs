@@ -1,7 +1,7 @@
 //! The [`Ledger`] of a CometBFT chain. A body is the protobuf `Block`.
 //!
 //! ```text
-//! record = u32 length | compact header | u32 length | certificate, if any | body
+//! record = u32 length | compact header, and parent_id after first_height | u32 length | certificate, if any | body
 //! ```
 
 use std::ops::Range;
@@ -38,9 +38,14 @@ pub(crate) struct CometLedger {
     pub(crate) declarations: Declarations,
 }
 
-/// Appends a record's prefix to `output`.
-pub(crate) fn write_prefix(compact: &[u8], certificate: Option<&Certificate>, output: &mut Vec<u8>) {
-    put_section(output, compact);
+/// Appends a record's prefix to `output`. The first record has no `parent_id`.
+pub(crate) fn write_prefix(
+    compact: &[u8],
+    parent_id: Option<BlockId>,
+    certificate: Option<&Certificate>,
+    output: &mut Vec<u8>,
+) {
+    put_section(output, &[compact, parent_id.as_ref().map_or(&[], |id| &id.0)].concat());
     put_section(output, certificate.map_or(&[], |certificate| &certificate.0));
 }
 
@@ -57,8 +62,9 @@ impl CometLedger {
         certificate::FIXED_BYTES + self.max_validator_count * (MAX_CHANGE_BYTES + certificate::MAX_VOTE_BYTES)
     }
 
-    /// Parses the compact header at the start of `bytes`, with the height and the parent that it states. Errors name `height`.
-    fn parse_compact(&self, height: u64, bytes: &[u8]) -> Result<Header, FormatError> {
+    /// Parses the compact header at the start of `bytes`, with the height that it states. Errors name `height`. The first
+    /// header has the chain id in place of `parent_id`.
+    fn parse_compact(&self, height: u64, parent_id: BlockId, bytes: &[u8]) -> Result<Header, FormatError> {
         let mut suffix = bytes;
         let fields = CompactFields::take(&mut suffix).ok_or(FormatError::TruncatedHeader { height })?;
         let compact = &bytes[..bytes.len() - suffix.len()];
@@ -82,14 +88,16 @@ impl CometLedger {
             return Err(refuse(height, "its transition exceeds max_validator_count"));
         }
         check_transition(height, &header, fields.transition).map_err(|reason| refuse(height, reason))?;
-        let last_block_id = header.last_block_id.as_ref().filter(|_| height > 0);
+        if header.last_block_id.is_some() != (height == 0) {
+            return Err(refuse(height, "it must have last_block_id exactly at first_height"));
+        }
         Ok(Header {
             height,
             timestamp_ms: get_timestamp_ms(&header)
                 .ok_or_else(|| refuse(height, "its time precedes 1970"))?,
             body_length,
-            id: hash_block_id(&build_block_id(&header, &fields.parts)),
-            parent_id: last_block_id.map_or(BlockId(self.chain_id.0), hash_block_id),
+            id: hash_block_id(&build_block_id(&header, parent_id, &fields.parts)),
+            parent_id: if height == 0 { BlockId(self.chain_id.0) } else { parent_id },
             compact: compact.into(),
         })
     }
@@ -105,8 +113,9 @@ impl CometLedger {
             validators.apply_transition(fields.transition).ok_or("its transition is malformed")?.present;
         let proto_header = fields.parse_header().expect("expand_header has parsed the header");
         let (count, limit) = (next.get_validators().len(), self.max_validator_count);
-        if header.height == 0 && proto_header.validators_hash != validators.present.compute_hash() {
-            Err("validators_hash is not that of the genesis file's validators".into())
+        if proto_header.validators_hash != validators.present.compute_hash() {
+            let source = if header.height == 0 { "genesis file" } else { "previous header" };
+            Err(format!("validators_hash is not that of the {source}'s validators"))
         } else if count > limit {
             Err(format!("the next set has {count} validators, over max_validator_count {limit}"))
         } else if proto_header.next_validators_hash != next.compute_hash()
@@ -163,7 +172,17 @@ impl Ledger for CometLedger {
     }
 
     fn get_max_prefix_bytes(&self) -> u64 {
-        (2 * LENGTH_BYTES + self.get_max_compact_bytes() + self.get_max_certificate_bytes()) as u64
+        (2 * LENGTH_BYTES + HASH_BYTES + self.get_max_compact_bytes() + self.get_max_certificate_bytes())
+            as u64
+    }
+
+    /// With 150 validators, 240 bytes of it are the header, and the rest a checkpoint's set and commit.
+    fn estimate_stored_header_bytes(&self) -> u64 {
+        240 + self.initial_validators.get_validators().len() as u64 / 2
+    }
+
+    fn estimate_compact_bytes(&self) -> u64 {
+        460
     }
 
     /// The expected interval is left out, so that nodes can follow a change of the pace one at a time.
@@ -184,7 +203,7 @@ impl Ledger for CometLedger {
     }
 
     fn expand_header(&self, height: u64, parent_id: BlockId, bytes: &[u8]) -> Result<Header, FormatError> {
-        let header = self.parse_compact(height, bytes)?;
+        let header = self.parse_compact(height, parent_id, bytes)?;
         if (header.height, header.parent_id) != (height, parent_id) {
             return Err(FormatError::MalformedHeader {
                 height,
@@ -200,18 +219,23 @@ impl Ledger for CometLedger {
         let read_length = |offset: usize| {
             bytes.get(offset..).and_then(|mut bytes| bytes.try_get_u32_le().ok()).unwrap_or(0) as usize
         };
-        let compact_length = read_length(0);
-        if compact_length > self.get_max_compact_bytes() {
+        let header_length = read_length(0);
+        if header_length > self.get_max_compact_bytes() + HASH_BYTES {
             return refuse(0, "the input is not a CometBFT record, or it exceeds max_validator_count");
         }
-        let certificate_offset = 2 * LENGTH_BYTES + compact_length;
+        let certificate_offset = 2 * LENGTH_BYTES + header_length;
         if bytes.len() < certificate_offset {
             return Ok(Parsed::Incomplete { min_length: certificate_offset });
         }
-        let header = self.parse_compact(0, &bytes[LENGTH_BYTES..][..compact_length])?;
-        let certificate_length = read_length(LENGTH_BYTES + compact_length);
-        if header.compact.len() != compact_length || certificate_length > self.get_max_certificate_bytes() {
-            return refuse(header.height, "the header or the certificate is too long");
+        let section = &bytes[LENGTH_BYTES..][..header_length];
+        let header =
+            self.parse_compact(0, BlockId(section.last_chunk().copied().unwrap_or_default()), section)?;
+        let parent_length = if header.height == 0 { 0 } else { HASH_BYTES };
+        let certificate_length = read_length(LENGTH_BYTES + header_length);
+        if header.compact.len() + parent_length != header_length
+            || certificate_length > self.get_max_certificate_bytes()
+        {
+            return refuse(header.height, "the header or the certificate has a wrong length");
         }
         let byte_count = certificate_offset + certificate_length;
         let Some(encoding) = bytes.get(certificate_offset..byte_count) else {
@@ -222,7 +246,7 @@ impl Ledger for CometLedger {
     }
 
     fn write_record_prefix(&self, header: &Header, certificate: Option<&Certificate>, output: &mut Vec<u8>) {
-        write_prefix(&header.compact, certificate, output);
+        write_prefix(&header.compact, (header.height > 0).then_some(header.parent_id), certificate, output);
     }
 
     fn get_initial_validators(&self) -> ValidatorState {
@@ -250,6 +274,22 @@ impl Ledger for CometLedger {
         let members = validators.iter().flat_map(|validators| validators.present.get_validators());
         members
             .map(|member| Validator { public_key: member.public_key.into(), voting_power: member.power })
+            .collect()
+    }
+
+    fn list_signers(
+        &self,
+        validators: &ValidatorState,
+        header: &Header,
+        certificate: &Certificate,
+    ) -> Vec<Vec<u8>> {
+        let validators = Validators::from_state(validators);
+        let commit =
+            validators.and_then(|state| certificate::decode_certificate(&state.trusted, header, certificate));
+        let votes =
+            commit.iter().flat_map(|(set, commit)| set.get_validators().iter().zip(&commit.signatures));
+        (votes.filter(|(_, vote)| vote.block_id_flag() == proto::BlockIdFlag::Commit))
+            .map(|(validator, _)| validator.public_key.into())
             .collect()
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
+use bytes::Buf;
 use cistern_ledger::CodingParameters;
 use ed25519_zebra::{SigningKey, VerificationKeyBytes};
 use sha2::{Digest, Sha256};
@@ -82,10 +83,16 @@ impl ChainBuilder {
         if let Some(powers) = next_powers {
             self.add_set(height + 1, powers);
         }
-        let (set, hash) = (self.get_set(height), Sha256::digest(height.to_le_bytes()).to_vec());
+        // As on a busy chain, four hashes, the proposer and the nanoseconds of each time are unpredictable.
+        let derive_hash = |name: &str| {
+            Sha256::new().chain_update(name).chain_update(height.to_le_bytes()).finalize().to_vec()
+        };
+        let derive_number = |name: &str| (&derive_hash(name)[..]).get_u32() % 1_000_000;
+        let set = self.get_set(height);
+        let proposer = set.get_validators()[derive_number("proposer") as usize % set.get_validators().len()];
         let time = Some(Timestamp {
             seconds: (timestamp_ms / 1000) as i64,
-            nanos: (timestamp_ms % 1000) as i32 * 1_000_000,
+            nanos: (timestamp_ms % 1000) as i32 * 1_000_000 + derive_number("time") as i32,
         });
         let header = Header {
             version: Some(Consensus { block: 11, app: 0 }),
@@ -95,26 +102,29 @@ impl ChainBuilder {
             last_block_id: self.last_commit.block_id.clone(),
             validators_hash: set.compute_hash().into(),
             next_validators_hash: self.get_set(height + 1).compute_hash().into(),
-            proposer_address: set.get_validators()[0].compute_address().into(),
-            last_commit_hash: hash.clone(),
-            data_hash: hash.clone(),
-            consensus_hash: hash.clone(),
-            app_hash: hash.clone(),
-            last_results_hash: hash.clone(),
-            evidence_hash: hash,
+            proposer_address: proposer.compute_address().into(),
+            last_commit_hash: derive_hash("commit"),
+            data_hash: derive_hash("data"),
+            consensus_hash: Sha256::digest(NETWORK).to_vec(),
+            app_hash: derive_hash("app"),
+            last_results_hash: derive_hash("results"),
+            evidence_hash: Sha256::digest([]).to_vec(),
         };
         let (data, evidence) = (Some(Data { txs }), Some(EvidenceList::default()));
         let block =
             Block { header: Some(header), data, evidence, last_commit: Some(self.last_commit.clone()) };
         let mut commit =
             Commit { height: height as i64, block_id: compute_block_id(&block), ..Default::default() };
-        let vote =
-            CommitSig { block_id_flag: BlockIdFlag::Commit.into(), timestamp: time, ..Default::default() };
-        let message = encode_vote(NETWORK, &commit, &vote);
-        let sign_vote = |validator: &Validator| CommitSig {
-            validator_address: validator.compute_address().into(),
-            signature: self.keys[&validator.public_key].sign(&message).to_bytes().into(),
-            ..vote.clone()
+        let sign_vote = |validator: &Validator| {
+            let nanos = derive_number(&hex::encode(validator.public_key)) as i32 * 997;
+            let vote = CommitSig {
+                block_id_flag: BlockIdFlag::Commit.into(),
+                validator_address: validator.compute_address().into(),
+                timestamp: time.map(|time| Timestamp { nanos, ..time }),
+                signature: Vec::new(),
+            };
+            let signature = self.keys[&validator.public_key].sign(&encode_vote(NETWORK, &commit, &vote));
+            CommitSig { signature: signature.to_bytes().into(), ..vote }
         };
         commit.signatures = set.get_validators().iter().map(sign_vote).collect();
         if let [_, _, _, .., last_vote] = &mut commit.signatures[..] {

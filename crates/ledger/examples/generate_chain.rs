@@ -58,6 +58,9 @@ struct Arguments {
     /// The body bytes at which an epoch is sealed.
     #[arg(long, default_value_t = CodingParameters::default().epoch_bytes)]
     epoch_bytes: u64,
+    /// The symbols of an epoch. The numbers of slices grow in proportion.
+    #[arg(long, default_value_t = CodingParameters::default().symbol_count)]
+    symbol_count: u16,
     /// The number of blocks that each validator set of the standard or the rotating ledger certifies.
     #[arg(long, default_value = "100")]
     handover_interval: NonZeroU64,
@@ -129,15 +132,21 @@ fn main() -> anyhow::Result<()> {
         seed: arguments.seed,
         block_interval_ms: arguments.block_interval_ms,
         max_block_bytes: arguments.max_block_bytes,
-        coding: CodingParameters { epoch_bytes: arguments.epoch_bytes, ..CodingParameters::default() },
+        coding: CodingParameters {
+            epoch_bytes: arguments.epoch_bytes,
+            ..CodingParameters::with_symbol_count(arguments.symbol_count)
+        },
         declarations: Declarations { certificates: Some(build_schedule(&arguments)?), ..Default::default() },
         validator_count: arguments.validator_count,
     };
     match arguments.ledger {
         LedgerKind::Standard | LedgerKind::Reference => {
-            let interval =
-                matches!(arguments.ledger, LedgerKind::Standard).then_some(arguments.handover_interval);
-            let mut builder = reference::ChainBuilder::with_handovers(&parameters, interval)?;
+            let mut builder = match arguments.ledger {
+                LedgerKind::Standard => {
+                    reference::ChainBuilder::with_replacements(&parameters, arguments.handover_interval)?
+                }
+                _ => reference::ChainBuilder::new(&parameters)?,
+            };
             write_chain(
                 &arguments,
                 builder.get_genesis_text().to_owned(),

@@ -33,6 +33,16 @@ impl Default for CodingParameters {
 }
 
 impl CodingParameters {
+    /// Returns the defaults, scaled to `symbol_count`. More symbols make a slice smaller, and need more nodes.
+    pub fn with_symbol_count(symbol_count: u16) -> Self {
+        let default = Self::default();
+        let scale_count =
+            |count: u32| (count * u32::from(symbol_count)).div_ceil(default.symbol_count.into());
+        let (slice_count, min_saved_slices) =
+            (scale_count(default.slice_count), scale_count(default.min_saved_slices));
+        Self { symbol_count, slice_count, min_saved_slices, ..default }
+    }
+
     /// Returns the keys of the table with their values, each of which must be at least 1.
     pub fn list_values(&self) -> [(&'static str, u64); 4] {
         [

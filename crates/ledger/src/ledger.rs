@@ -67,6 +67,17 @@ pub trait Ledger: Debug + Send + Sync {
     /// Returns an upper bound on the bytes that precede the body in a record.
     fn get_max_prefix_bytes(&self) -> u64;
 
+    /// Returns the bytes that a node typically stores for each block beside its slice: the compressed header, and its share of
+    /// handovers and their certificates. It only serves a warning. Default: that of the reference ledger.
+    fn estimate_stored_header_bytes(&self) -> u64 {
+        48
+    }
+
+    /// Returns the typical length of a compact header, from which timeouts follow. Default: that of the reference ledger.
+    fn estimate_compact_bytes(&self) -> u64 {
+        crate::reference::COMPACT_BYTES as u64
+    }
+
     /// Returns the genesis values as (key, value) pairs, so that a mismatch between peers can be named.
     fn describe(&self) -> Vec<(String, String)>;
 
@@ -122,6 +133,17 @@ pub trait Ledger: Debug + Send + Sync {
 
     /// Returns the members of `validators` in index order, for the status. Default: none.
     fn list_validators(&self, _validators: &ValidatorState) -> Vec<Validator> {
+        Vec::new()
+    }
+
+    /// Returns the distinct keys that signed `header` in `certificate`, which is valid for `validators`. If they hold over two
+    /// thirds of a later set's power, that set counts as having certified a fork. Default: none, so only an equal set does.
+    fn list_signers(
+        &self,
+        _validators: &ValidatorState,
+        _header: &Header,
+        _certificate: &Certificate,
+    ) -> Vec<Vec<u8>> {
         Vec::new()
     }
 

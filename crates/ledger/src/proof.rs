@@ -5,7 +5,8 @@
 //! ```
 //!
 //! The prefixes are the handovers that lead to the block's validators, and then the headers from the block to
-//! the first certified one.
+//! the first certified one. If the block's header changes the validators relative to earlier changes, the headers since the
+//! last handover lie between the two.
 
 use bytes::{Buf, Bytes};
 
@@ -70,13 +71,26 @@ pub fn verify_proof(ledger: &dyn Ledger, mut proof: Bytes) -> Result<Record, Pro
     }
     let mut prefixes = prefixes.into_iter().peekable();
     let mut validators = ledger.get_initial_validators();
+    // The state after the uncertified headers, which only the block's own transition authenticates.
+    let mut changed_validators = None;
+    let needs_changes = |validators: &_| ledger.verify_transition(validators, &record.header).is_err();
     while let Some(RecordPrefix { header, certificate, .. }) =
         prefixes.next_if(|prefix| prefix.header.height < height)
     {
-        let certificate = certificate.ok_or(ChainError::MissingCertificate { height: header.height })?;
-        validators =
-            VerifiedCertificate::verify(ledger, &validators, &header, certificate)?.cursor.validators;
+        match certificate {
+            Some(certificate) => {
+                validators =
+                    VerifiedCertificate::verify(ledger, &validators, &header, certificate)?.cursor.validators;
+                changed_validators = None;
+            }
+            None if ledger.get_handover(&header).is_none() && needs_changes(&validators) => {
+                let state = changed_validators.as_ref().unwrap_or(&validators);
+                changed_validators = ledger.advance_validators(state, &header).or(changed_validators);
+            }
+            None => return Err(ChainError::MissingCertificate { height: header.height }.into()),
+        }
     }
+    ledger.verify_transition(changed_validators.as_ref().unwrap_or(&validators), &record.header)?;
     let first = prefixes.next().filter(|prefix| prefix.header == record.header);
     let mut last = first.ok_or(ProofError::UnprovenBlock { height })?;
     for prefix in prefixes {

@@ -247,6 +247,17 @@ pub(crate) fn list_validators(validators: &ValidatorState) -> Vec<Validator> {
     validators.0.as_chunks().0.iter().map(describe_validator).collect()
 }
 
+/// Returns the keys, of the concatenated `validators`, that `certificate` names.
+pub(crate) fn list_signers(validators: &ValidatorState, certificate: &Certificate) -> Vec<Vec<u8>> {
+    let keys = validators.0.as_chunks::<KEY_BYTES>().0;
+    let entries = certificate.0.get(COUNT_BYTES..).unwrap_or_default().as_chunks::<ENTRY_BYTES>().0.iter();
+    entries
+        .filter_map(|[low, high, ..]| {
+            Some(keys.get(usize::from(u16::from_le_bytes([*low, *high])))?.to_vec())
+        })
+        .collect()
+}
+
 fn read_signature_count(bytes: &[u8]) -> Option<usize> {
     bytes.first_chunk().map(|count| u16::from_le_bytes(*count).into())
 }

@@ -1,16 +1,21 @@
 //! The standard ledger: the reference ledger's bodies and range proofs, with validators that change.
 //!
 //! ```text
-//! header  = the 84 bytes of a reference header | u16 key_count | key_count × 32-byte key
-//! compact = the 44 bytes of its compact form   | u16 key_count | key_count × 32-byte key
-//! record  = header | certificate | body
+//! header       = the 84 bytes of a reference header | handover | replacements
+//! compact      = the 44 bytes of its compact form   | handover | replacements
+//! handover     = u16 key_count | key_count × 32-byte key
+//! replacements = u8 count | count × (u16 index | 32-byte key)          indices ascending
+//! record       = header | certificate | body
+//! state        = replacements of the last header | keys of the last handover
 //! ```
 //!
-//! A header with `key_count > 0` is a handover. The validator state is the concatenated keys.
+//! A header with `key_count > 0` is a handover, whose certificate every node keeps. Between two handovers, up to a sixth of
+//! the keys can be replaced without one: each header lists all its validators that the last handover did not name. A quorum
+//! then still has over half of that handover's keys.
 
 use std::ops::Range;
 
-use bytes::Bytes;
+use bytes::Buf;
 
 use crate::{
     BlockId, BodyError, Certificate, ChainId, Declarations, FormatError, GenesisError, GenesisFile, Header,
@@ -24,6 +29,58 @@ pub const LEDGER_NAME: &str = "standard";
 /// The default of `max_validator_count`, unless the genesis file lists more validators.
 pub const DEFAULT_MAX_VALIDATOR_COUNT: u16 = 255;
 const COUNT_BYTES: usize = 2;
+const REPLACEMENT_BYTES: usize = 2 + KEY_BYTES;
+const NO_REPLACEMENTS: &[u8] = &[0];
+
+/// Returns how many keys of a handover with `key_count` keys a header may replace.
+pub fn get_max_replacement_count(key_count: usize) -> usize {
+    (key_count / 6).min(u8::MAX.into())
+}
+
+/// Returns the length of the replacements at the start of `bytes`, or a lower bound if it is empty.
+fn get_replacements_length(bytes: &[u8]) -> usize {
+    1 + bytes.first().map_or(0, |&count| usize::from(count) * REPLACEMENT_BYTES)
+}
+
+/// Returns the keys that `header` hands over to, and its replacements.
+fn split_suffix(header: &Header) -> (&[u8], &[u8]) {
+    let mut suffix = &header.compact[COMPACT_BYTES..];
+    let key_count = usize::from(suffix.get_u16_le());
+    suffix.split_at(key_count * KEY_BYTES)
+}
+
+/// Returns the replacements and the keys of `validators`.
+fn split_state(validators: &ValidatorState) -> (&[u8], &[u8]) {
+    validators.0.split_at_checked(get_replacements_length(&validators.0)).unwrap_or_default()
+}
+
+fn build_state(replacements: &[u8], keys: &[u8]) -> ValidatorState {
+    ValidatorState([replacements, keys].concat().into())
+}
+
+/// Returns the concatenated `keys` after `replacements`, or `None` if those are too many, unordered or out of range.
+fn replace_keys(keys: &[u8], replacements: &[u8]) -> Option<ValidatorState> {
+    let (mut keys, mut min_index) = (keys.as_chunks::<KEY_BYTES>().0.to_vec(), 0);
+    let entries = replacements.get(1..)?.as_chunks::<REPLACEMENT_BYTES>().0;
+    for [low, high, key @ ..] in entries {
+        let index = usize::from(u16::from_le_bytes([*low, *high]));
+        *keys.get_mut(index).filter(|_| index >= min_index)? = *key;
+        min_index = index + 1;
+    }
+    (entries.len() <= get_max_replacement_count(keys.len()))
+        .then(|| ValidatorState(keys.into_flattened().into()))
+}
+
+/// Returns the concatenated keys in force; none if `validators` is malformed.
+fn build_present_keys(validators: &ValidatorState) -> ValidatorState {
+    let (replacements, keys) = split_state(validators);
+    replace_keys(keys, replacements).unwrap_or_default()
+}
+
+/// Returns the concatenated keys that certify `header`; none if its replacements are invalid.
+fn build_signing_keys(validators: &ValidatorState, header: &Header) -> ValidatorState {
+    replace_keys(split_state(validators).1, split_suffix(header).1).unwrap_or_default()
+}
 
 #[derive(Debug)]
 pub(crate) struct StandardLedger {
@@ -45,12 +102,12 @@ impl StandardLedger {
             parser: ValidatorSetParser::new(base.get_chain_id(), limit.into()),
             base,
             max_validator_count: limit.into(),
-            initial_validators: ValidatorState(public_keys.concat().into()),
+            initial_validators: build_state(NO_REPLACEMENTS, public_keys.as_flattened()),
         })
     }
 
-    /// Returns the length of `key_count` and the keys at the start of `bytes`, or a lower bound if `bytes` is shorter.
-    fn get_handover_length(&self, height: u64, bytes: &[u8]) -> Result<usize, FormatError> {
+    /// Returns the length of the handover and the replacements at the start of `bytes`, or a lower bound if `bytes` is shorter.
+    fn get_suffix_length(&self, height: u64, bytes: &[u8]) -> Result<usize, FormatError> {
         let (key_count, limit) = (
             bytes.first_chunk().map_or(0, |count| u16::from_le_bytes(*count).into()),
             self.max_validator_count,
@@ -59,18 +116,34 @@ impl StandardLedger {
             let reason = format!("key_count {key_count} exceeds max_validator_count {limit}");
             return Err(FormatError::MalformedHeader { height, reason });
         }
-        Ok(COUNT_BYTES + key_count * KEY_BYTES)
+        let handover_length = COUNT_BYTES + key_count * KEY_BYTES;
+        let replacements_length = get_replacements_length(bytes.get(handover_length..).unwrap_or_default());
+        if replacements_length > 1 + get_max_replacement_count(limit) * REPLACEMENT_BYTES {
+            let reason = format!("it replaces over a sixth of max_validator_count {limit}");
+            return Err(FormatError::MalformedHeader { height, reason });
+        }
+        Ok(handover_length + replacements_length)
     }
 }
 
 /// Turns the reference `header` into one of this ledger, which hands over to `next_keys` unless they are empty.
+/// `replacements` are the index and the key of each validator of this block that the last handover did not name, by index.
 ///
 /// # Panics
 ///
-/// If there are over 65,535 keys.
-pub fn extend_header(header: Header, next_keys: &[[u8; KEY_BYTES]]) -> Header {
+/// If there are over 65,535 keys or 255 replacements.
+pub fn extend_header(
+    header: Header,
+    next_keys: &[[u8; KEY_BYTES]],
+    replacements: &[(u16, [u8; KEY_BYTES])],
+) -> Header {
     let key_count = u16::try_from(next_keys.len()).expect("key_count fits in 16 bits");
-    let compact = [&header.compact[..], &key_count.to_le_bytes(), next_keys.as_flattened()].concat();
+    let mut compact = [&header.compact[..], &key_count.to_le_bytes(), next_keys.as_flattened()].concat();
+    compact.push(u8::try_from(replacements.len()).expect("the count of replacements fits in 8 bits"));
+    for (index, key) in replacements {
+        compact.extend_from_slice(&index.to_le_bytes());
+        compact.extend_from_slice(key);
+    }
     reference::decode_compact(header.height, header.parent_id, &compact)
 }
 
@@ -88,7 +161,11 @@ impl Ledger for StandardLedger {
     }
 
     fn get_max_prefix_bytes(&self) -> u64 {
-        let max_header_bytes = HEADER_BYTES + COUNT_BYTES + self.max_validator_count * KEY_BYTES;
+        let max_header_bytes = HEADER_BYTES
+            + COUNT_BYTES
+            + self.max_validator_count * KEY_BYTES
+            + 1
+            + get_max_replacement_count(self.max_validator_count) * REPLACEMENT_BYTES;
         (max_header_bytes + quorum::get_certificate_length(self.max_validator_count)) as u64
     }
 
@@ -103,10 +180,9 @@ impl Ledger for StandardLedger {
     }
 
     fn expand_header(&self, height: u64, parent_id: BlockId, bytes: &[u8]) -> Result<Header, FormatError> {
-        let handover_length =
-            self.get_handover_length(height, bytes.get(COMPACT_BYTES..).unwrap_or_default())?;
+        let suffix_length = self.get_suffix_length(height, bytes.get(COMPACT_BYTES..).unwrap_or_default())?;
         let compact =
-            bytes.get(..COMPACT_BYTES + handover_length).ok_or(FormatError::TruncatedHeader { height })?;
+            bytes.get(..COMPACT_BYTES + suffix_length).ok_or(FormatError::TruncatedHeader { height })?;
         let header = reference::decode_compact(height, parent_id, compact);
         FormatError::check_body_length(height, header.body_length, self.get_max_block_bytes())?;
         Ok(header)
@@ -116,14 +192,14 @@ impl Ledger for StandardLedger {
         let report_incomplete =
             |length| Ok(Parsed::Incomplete { min_length: length + quorum::get_certificate_length(0) });
         let Some((encoding, suffix)) = bytes.split_first_chunk() else {
-            return report_incomplete(HEADER_BYTES + COUNT_BYTES);
+            return report_incomplete(HEADER_BYTES + COUNT_BYTES + NO_REPLACEMENTS.len());
         };
         let (height, parent_id, mut compact) = reference::split_header(encoding);
-        let header_length = HEADER_BYTES + self.get_handover_length(height, suffix)?;
-        let Some(handover) = bytes.get(HEADER_BYTES..header_length) else {
+        let header_length = HEADER_BYTES + self.get_suffix_length(height, suffix)?;
+        let Some(suffix) = bytes.get(HEADER_BYTES..header_length) else {
             return report_incomplete(header_length);
         };
-        compact.extend_from_slice(handover);
+        compact.extend_from_slice(suffix);
         let header = self.expand_header(height, parent_id, &compact)?;
         quorum::parse_certificate(header, bytes, header_length, self.max_validator_count)
     }
@@ -137,12 +213,38 @@ impl Ledger for StandardLedger {
     }
 
     fn get_handover(&self, header: &Header) -> Option<ValidatorState> {
-        let next_keys = &header.compact[COMPACT_BYTES + COUNT_BYTES..];
-        (!next_keys.is_empty()).then(|| ValidatorState(Bytes::copy_from_slice(next_keys)))
+        let next_keys = split_suffix(header).0;
+        (!next_keys.is_empty()).then(|| build_state(NO_REPLACEMENTS, next_keys))
+    }
+
+    fn advance_validators(&self, validators: &ValidatorState, header: &Header) -> Option<ValidatorState> {
+        let ((old_replacements, keys), replacements) = (split_state(validators), split_suffix(header).1);
+        self.get_handover(header)
+            .or_else(|| (replacements != old_replacements).then(|| build_state(replacements, keys)))
+    }
+
+    fn verify_transition(&self, validators: &ValidatorState, header: &Header) -> Result<(), FormatError> {
+        if split_suffix(header).1 == split_state(validators).0
+            || self.parser.parse_state(&build_signing_keys(validators, header)).is_ok()
+        {
+            return Ok(());
+        }
+        let reason = "expected replacements of at most a sixth of the last handover's keys, by ascending index, that leave \
+                      distinct valid keys";
+        Err(FormatError::MalformedHeader { height: header.height, reason: reason.into() })
     }
 
     fn list_validators(&self, validators: &ValidatorState) -> Vec<Validator> {
-        quorum::list_validators(validators)
+        quorum::list_validators(&build_present_keys(validators))
+    }
+
+    fn list_signers(
+        &self,
+        validators: &ValidatorState,
+        header: &Header,
+        certificate: &Certificate,
+    ) -> Vec<Vec<u8>> {
+        quorum::list_signers(&build_signing_keys(validators, header), certificate)
     }
 
     /// A handover always has a certificate, so its keys are checked here and not each time a header is read.
@@ -152,8 +254,11 @@ impl Ledger for StandardLedger {
         header: &Header,
         certificate: &Certificate,
     ) -> Result<(), QuorumError> {
-        self.parser.parse_state(validators)?.verify_certificate(header.id, certificate)?;
-        self.get_handover(header).map_or(Ok(()), |next| self.parser.check_handover(&next))
+        self.parser
+            .parse_state(&build_signing_keys(validators, header))?
+            .verify_certificate(header.id, certificate)?;
+        self.get_handover(header)
+            .map_or(Ok(()), |next| self.parser.check_handover(&build_present_keys(&next)))
     }
 
     fn verify_body(&self, header: &Header, body: &[u8]) -> Result<(), BodyError> {
@@ -188,11 +293,13 @@ impl Ledger for StandardLedger {
     }
 
     fn find_validator(&self, validators: &ValidatorState, public_key: &[u8]) -> Option<u16> {
-        self.parser.parse_state(validators).ok()?.find_validator(public_key)
+        self.parser.parse_state(&build_present_keys(validators)).ok()?.find_validator(public_key)
     }
 
     fn is_quorum(&self, validators: &ValidatorState, validator_indices: &[u16]) -> bool {
-        self.parser.parse_state(validators).is_ok_and(|set| set.is_quorum(validator_indices))
+        self.parser
+            .parse_state(&build_present_keys(validators))
+            .is_ok_and(|set| set.is_quorum(validator_indices))
     }
 
     fn verify_manifest_signature(
@@ -201,6 +308,6 @@ impl Ledger for StandardLedger {
         digest: &[u8; 32],
         signature: &ValidatorSignature,
     ) -> Result<(), QuorumError> {
-        self.parser.parse_state(validators)?.verify_manifest_signature(digest, signature)
+        self.parser.parse_state(&build_present_keys(validators))?.verify_manifest_signature(digest, signature)
     }
 }

@@ -62,7 +62,7 @@ fn ids_follow_the_documented_format() {
     let fields = hex::decode(concat!("0200000000000000", "1027000000000000", "00040000")).unwrap();
     let body_hash = blake3::hash(&records[2].body);
     let header =
-        [&fields[..], &records[1].header.id.0, body_hash.as_bytes(), &[4, 0], &encode_keys(3)].concat();
+        [&fields[..], &records[1].header.id.0, body_hash.as_bytes(), &[4, 0], &encode_keys(3), &[0]].concat();
     assert_eq!(records[2].header.id.0, *blake3::hash(&header).as_bytes());
     let mut stream = Vec::new();
     write_record(&*builder.get_genesis().ledger, &records[2], &mut stream);
@@ -96,7 +96,7 @@ fn handover_to_an_invalid_set_is_refused() {
     let builder = create_builder();
     let hand_over = |next_keys: &[[u8; 32]]| {
         let header = reference::build_header(0, builder.get_cursor().parent_id, 0, 0, &[0; 32]);
-        let header = standard::extend_header(header, next_keys);
+        let header = standard::extend_header(header, next_keys, &[]);
         let record =
             Record { certificate: Some(builder.certify_header(&header)), header, body: Bytes::new() };
         verify_chain(&builder, &[record]).map(drop).map_err(|error| error.to_string())
@@ -123,4 +123,74 @@ fn validator_limit_is_a_value_of_the_standard_ledger() {
     assert_eq!(parse_limit(create_builder(), 3).unwrap_err(), "validators has 4 keys; expected 1 to 3");
     let reference = ChainBuilder::new(&ChainParameters::default()).unwrap();
     assert!(parse_limit(reference, 255).unwrap_err().contains("only the standard ledger"));
+}
+
+/// Returns a chain of 12 validators, one of which changes after each block.
+fn build_changing_chain() -> (ChainBuilder, Vec<Record>) {
+    let parameters = ChainParameters { validator_count: 12, ..Default::default() };
+    let mut builder = ChainBuilder::with_replacements(&parameters, NonZeroU64::MIN).unwrap();
+    let records = build_records(|time_ms, body, _| builder.append_block(time_ms, body, true));
+    (builder, records)
+}
+
+#[test]
+fn replacements_change_a_sixth_of_the_validators_without_a_handover() {
+    let (builder, mut records) = build_changing_chain();
+    let ledger = &*builder.get_genesis().ledger;
+    assert_eq!(conformance::check_ledger(ledger, &records), Ok(()));
+    let handovers = records.iter().filter(|record| ledger.get_handover(&record.header).is_some());
+    assert_eq!(Vec::from_iter(handovers.map(|record| record.header.height)), [0, 3, 6]);
+    let keys = builder.derive_keys(3);
+    let suffix = [&[2, 1, 0][..], &keys[1].get_public_key(), &[2, 0], &keys[2].get_public_key()].concat();
+    assert!(records[3].header.compact.ends_with(&suffix));
+
+    [1, 2, 4].into_iter().for_each(|height| records[height].certificate = None);
+    let state = verify_chain(&builder, &records[..6]).unwrap().get_end_cursor().validators.clone();
+    let expected_keys = Vec::from_iter(builder.derive_keys(5).iter().map(ValidatorKey::get_public_key));
+    assert!(ledger.list_validators(&state).iter().map(|validator| &validator.public_key).eq(&expected_keys));
+    assert_eq!(ledger.find_validator(&state, &expected_keys[4]), Some(4));
+
+    let prefixes =
+        [0, 3, 5].map(|height| (records[height].header.clone(), records[height].certificate.clone()));
+    let mut proof = encode_proof_prefix(ledger, &prefixes);
+    write_record(ledger, &records[5], &mut proof);
+    assert_eq!(verify_proof(ledger, proof.into()), Ok(records[5].clone()));
+
+    let retired_keys = builder.derive_keys(4);
+    records[5].certificate =
+        Some(ValidatorKey::certify_block(&retired_keys, ledger.get_chain_id(), records[5].header.id));
+    let reason = QuorumError::InvalidSignature { validator_index: 4 };
+    assert_eq!(verify_chain(&builder, &records), Err(ChainError::InvalidCertificate { height: 5, reason }));
+}
+
+#[test]
+fn invalid_replacements_are_refused_although_their_keys_sign() {
+    let (builder, _) = build_changing_chain();
+    let ledger = &*builder.get_genesis().ledger;
+    let new_key = |number| ValidatorKey::from_secret(&[number; 32]);
+    for (replacements, is_valid) in [
+        (vec![(0, new_key(1)), (5, new_key(2))], true),
+        (vec![(0, new_key(1)), (5, new_key(2)), (6, new_key(3))], false),
+        (vec![(5, new_key(1)), (0, new_key(2))], false),
+        (vec![(0, new_key(1)), (0, new_key(2))], false),
+        (vec![(0, new_key(1)), (5, new_key(1))], false),
+        (vec![(0, builder.get_keys()[1].clone())], false),
+        (vec![(12, new_key(1))], false),
+    ] {
+        let mut keys = builder.get_keys().to_vec();
+        for (index, key) in replacements.iter().filter(|entry| entry.0 < 12) {
+            keys[usize::from(*index)] = key.clone();
+        }
+        let entries = Vec::from_iter(replacements.iter().map(|(index, key)| (*index, key.get_public_key())));
+        let header = reference::build_header(0, BlockId(ledger.get_chain_id().0), 0, 0, &[0; 32]);
+        let header = standard::extend_header(header, &[], &entries);
+        let certificate = ValidatorKey::certify_block(&keys, ledger.get_chain_id(), header.id);
+        let validators = ledger.get_initial_validators();
+        assert_eq!(ledger.verify_transition(&validators, &header).is_ok(), is_valid, "{entries:?}");
+        assert_eq!(
+            ledger.verify_certificate(&validators, &header, &certificate).is_ok(),
+            is_valid,
+            "{entries:?}"
+        );
+    }
 }

@@ -274,6 +274,7 @@ impl NodeConfig {
         Config {
             chain_id: self.genesis.ledger.get_chain_id(),
             block_interval_ms: cistern_ledger::get_readiness_interval_ms(&*self.genesis.ledger),
+            compact_header_bytes: self.genesis.ledger.estimate_compact_bytes(),
             split_alignment: self.genesis.ledger.get_split_alignment(),
             coding: self.genesis.coding,
             peering: self.create_peering_config(secret_key, listen_address, limits),

@@ -8,7 +8,7 @@ use cistern_protocol::peers::ForkEvidence;
 use cistern_store::{Store, StoreError};
 
 pub(crate) use self::certifiers::{Certifiers, allows_handovers, find_probe_height};
-use self::certifiers::{is_certified_by, is_within_trusting_period, list_term_ends};
+use self::certifiers::{Signers, is_within_trusting_period, list_term_ends};
 pub use self::halt::{ClearedHalt, ForkError, clear_halt};
 pub(crate) use self::halt::{check_directory, prepare_directory};
 
@@ -63,23 +63,23 @@ impl Fork {
         let held_block = find_conflict(heights.start + index as u64).unwrap_or(conflict);
 
         let tip_cursor = store.get_cursor();
-        let is_certified_by =
-            |validators: &_, height| is_certified_by(ledger, batch, &headers, validators, height);
+        let find_tip_signers =
+            |height| Signers::verify(ledger, batch, &headers, &tip_cursor.validators, height);
         let judge_term =
-            |validators: &_, height| match is_within_trusting_period(ledger, store, validators, height) {
+            |signers: &Signers, height| match is_within_trusting_period(ledger, store, signers, height) {
                 true => Certifiers::Trusted,
                 false => Certifiers::Retired,
             };
         // Below an anchor, the validators of the stored tip may have retired long ago.
-        let judge_tip = || match allows_handovers(ledger)
+        let judge_tip = |signers: &Signers| match allows_handovers(ledger)
             && store.get_anchored_heights().contains(&tip_cursor.next_height)
         {
-            true => judge_term(&tip_cursor.validators, tip_cursor.next_height),
+            true => judge_term(signers, tip_cursor.next_height),
             false => Certifiers::Trusted,
         };
         let mut certifiers = Certifiers::Unknown;
-        if is_certified_by(&tip_cursor.validators, conflict.height) {
-            certifiers = judge_tip();
+        if let Some(signers) = find_tip_signers(conflict.height) {
+            certifiers = judge_tip(&signers);
         } else if allows_handovers(ledger) {
             let height = held_block.height.max(batch.first_height);
             let term_ends = list_term_ends(
@@ -89,20 +89,20 @@ impl Fork {
             );
             let certified_conflict =
                 (term_ends.into_iter().filter_map(|header| find_conflict(header.height)))
-                    .find(|block| is_certified_by(&tip_cursor.validators, block.height));
-            if let Some(block) = certified_conflict {
-                (conflict, certifiers) = (block, judge_tip());
+                    .find_map(|block| Some((block, find_tip_signers(block.height)?)));
+            if let Some((block, signers)) = certified_conflict {
+                (conflict, certifiers) = (block, judge_tip(&signers));
             } else if heights.contains(&height)
                 && let Some(block) = find_conflict(height)
             {
                 conflict = block;
                 // The branches share their validators only up to the first certificate after they part.
                 if let Ok(cursor) = store.read_cursor(height)
-                    && is_certified_by(&cursor.validators, height)
+                    && let Some(signers) =
+                        Signers::verify(ledger, batch, &headers, &cursor.validators, height)
                 {
-                    let is_current = cursor.validators == tip_cursor.validators;
-                    certifiers =
-                        if is_current { judge_tip() } else { judge_term(&cursor.validators, height) };
+                    let is_current = signers.is_quorum_of(ledger, &tip_cursor.validators);
+                    certifiers = if is_current { judge_tip(&signers) } else { judge_term(&signers, height) };
                 }
             }
         }

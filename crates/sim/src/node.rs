@@ -344,6 +344,7 @@ impl Node {
         Config {
             chain_id: genesis.ledger.get_chain_id(),
             block_interval_ms: genesis.ledger.get_block_interval_ms(),
+            compact_header_bytes: genesis.ledger.estimate_compact_bytes(),
             split_alignment: genesis.ledger.get_split_alignment(),
             coding,
             peering,

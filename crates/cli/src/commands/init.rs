@@ -61,6 +61,10 @@ pub(crate) struct InitOptions {
     /// The body bytes at which an epoch is sealed [default: 256MiB]
     #[arg(long, value_name = "SIZE")]
     epoch_bytes: Option<Size>,
+
+    /// The symbols of an epoch. More leave more of the 1.5% storage cap for headers, and need nodes in proportion
+    #[arg(long, value_name = "COUNT", default_value_t = CodingParameters::default().symbol_count)]
+    symbol_count: u16,
 }
 
 #[derive(Debug, clap::Args)]
@@ -137,7 +141,7 @@ fn generate_key() -> Result<ValidatorKey> {
 }
 
 fn create_genesis_file(options: &InitOptions, keys: &[ValidatorKey]) -> Result<GenesisFile> {
-    let defaults = CodingParameters::default();
+    let defaults = CodingParameters::with_symbol_count(options.symbol_count);
     let max_block_bytes = options.max_block_bytes.byte_count;
     let file = GenesisFile {
         ledger: options.ledger.clone(),

@@ -5,9 +5,10 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::{SocketAddr, TcpListener};
 use std::process::Command;
 use std::sync::{Arc, Mutex};
+use std::time::UNIX_EPOCH;
 
 use base64::prelude::*;
-use cistern_cometbft::{ChainBuilder, Source, SourceError, encode_block};
+use cistern_cometbft::{ChainBuilder, Converter, Source, SourceError, encode_block};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -222,6 +223,13 @@ fn second_node_returns_the_fed_chain_under_its_own_heights() {
         "",
     );
     assert!(report.starts_with(b"valid: height 5007,"));
+    // This header changes a set that earlier ones have changed.
+    workspace.write_file("proof", second.get_bytes("/v1/blocks/5008/proof"));
+    run_expecting(
+        &mut workspace.create_command("verify-proof --genesis comet.toml --height 5008 proof"),
+        0,
+        "",
+    );
 
     let stream = run_expecting(
         &mut workspace.create_command(&format!("cometbft export --rpc {source} --from-height 5005")),
@@ -285,6 +293,133 @@ fn another_block_format_and_another_ledger_are_refused() {
     let mut node = workspace
         .create_node_command("node --genesis genesis.toml --data-dir data --cometbft-rpc 127.0.0.1:0");
     run_expecting(&mut node, 2, "--cometbft-rpc needs a genesis file with ledger = \"cometbft\"");
+}
+
+/// Returns the records from `start_height` on.
+fn encode_records(builder: &ChainBuilder, start_height: u64) -> Vec<u8> {
+    let (mut converter, mut records) =
+        (Converter::start(builder, FIRST_HEIGHT, start_height).unwrap(), Vec::new());
+    converter.write_records(builder, builder.get_next_height(), (usize::MAX, false), &mut records).unwrap();
+    records
+}
+
+fn import_chain(workspace: &Workspace, builder: &ChainBuilder, exit_code: i32) {
+    workspace.write_file("blocks", encode_records(builder, FIRST_HEIGHT));
+    run_expecting(
+        &mut workspace.create_command("import --genesis comet.toml --data-dir data blocks"),
+        exit_code,
+        "",
+    );
+}
+
+/// `cometbft genesis` selects `symbol_count` from the estimate.
+#[test]
+fn stored_headers_of_150_changing_validators_are_within_their_estimate() {
+    let mut powers = Vec::from_iter((1..=150).map(|rank| 1_000_000_000 / rank));
+    let (workspace, mut builder) = (Workspace::new(0), ChainBuilder::new(FIRST_HEIGHT, &powers));
+    let mut pack_lengths = Vec::new();
+    workspace.write_file("comet.toml", builder.get_genesis_file().to_toml());
+    for index in 0..=256 {
+        powers[index / 2] += 1000;
+        builder.append_block(
+            index as u64 * 5123,
+            vec![vec![0; 30_000 + index]],
+            (index % 2 == 0).then_some(&powers),
+        );
+        if index % 256 == 0 {
+            import_chain(&workspace, &builder, 0);
+            pack_lengths.push(
+                workspace
+                    .get_path("data/headers")
+                    .read_dir()
+                    .unwrap()
+                    .flatten()
+                    .filter(|entry| entry.path().extension().is_some_and(|extension| extension == "pack"))
+                    .map(|entry| entry.metadata().unwrap().len())
+                    .sum::<u64>(),
+            );
+        }
+    }
+    let genesis = builder.get_genesis_file().build_genesis().unwrap();
+    let (header_bytes, estimate) =
+        ((pack_lengths[1] - pack_lengths[0]) / 256, genesis.ledger.estimate_stored_header_bytes());
+    assert!((estimate * 9 / 10..=estimate).contains(&header_bytes), "{header_bytes} bytes a block");
+}
+
+#[test]
+fn genesis_has_the_fewest_symbols_that_fit_the_cap() {
+    let workspace = Workspace::new(0);
+    let (_chain, source) = start_chain(&workspace, 5020);
+    assert!(String::from_utf8(workspace.read_file("comet.toml")).unwrap().contains("symbol_count = 1792"));
+    for (size, symbol_count, warning) in
+        [("2MB", 1024, ""), ("50KB", 1792, ""), ("10KB", 1024, "over the 1.5% storage cap")]
+    {
+        let mut command =
+            workspace.create_command(&format!("cometbft genesis --rpc {source} --mean-block-bytes {size}"));
+        let text = String::from_utf8(run_expecting(&mut command, 0, warning)).unwrap();
+        assert!(
+            text.contains(&format!("symbol_count = {symbol_count}\nslice_count = {symbol_count}\n")),
+            "{size}: {text}"
+        );
+    }
+}
+
+/// The fork is from 1970, and a later handover has reordered the validators.
+#[test]
+fn old_fork_halts_a_node_only_if_its_signers_still_have_a_quorum() {
+    for (later_powers, is_halted) in [([10, 30, 60, 20], true), ([10, 30, 60, 50], false)] {
+        let mut held = ChainBuilder::new(FIRST_HEIGHT, &[60, 30, 10]);
+        held.append_block(1000, Vec::new(), None);
+        let mut branch = held.clone();
+        branch.append_block(2000, vec![vec![1]], None);
+        held.append_block(2000, Vec::new(), None);
+        held.append_block(3000, Vec::new(), Some(&later_powers));
+        held.append_block(4000, Vec::new(), None);
+        let workspace = Workspace::new(0);
+        workspace.write_file("comet.toml", held.get_genesis_file().to_toml());
+        import_chain(&workspace, &held, 0);
+        import_chain(&workspace, &branch, 1);
+        assert_eq!(workspace.get_path("data/fork-evidence").exists(), is_halted);
+    }
+}
+
+/// The chain is a function of the time, so it continues after the feed has stopped.
+#[test]
+fn readiness_stays_true_when_the_pace_doubles() {
+    const EXPECTED_INTERVAL_MS: u64 = 400;
+    let read_time_ms = || UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let (workspace, mut builder) = (Workspace::new(0), ChainBuilder::new(FIRST_HEIGHT, &[1; 4]));
+    let mut file = builder.get_genesis_file().clone();
+    file.block_interval_ms = EXPECTED_INTERVAL_MS;
+    workspace.write_file("comet.toml", file.to_toml());
+    let fed_node = start_node(&workspace, "--data-dir first --trust-clock");
+    let follower = start_node(
+        &workspace,
+        &format!("--data-dir second --trust-clock --peer {}", fed_node.listen_address),
+    );
+    let mut timestamp_ms = read_time_ms();
+    for (interval_ms, end_height) in [(EXPECTED_INTERVAL_MS, 5003), (EXPECTED_INTERVAL_MS / 2, 5013)] {
+        wait_until(|| {
+            let start_height = builder.get_next_height();
+            while timestamp_ms + interval_ms <= read_time_ms() {
+                timestamp_ms += interval_ms;
+                builder.append_block(timestamp_ms, Vec::new(), None);
+            }
+            if builder.get_next_height() > start_height {
+                assert_eq!(fed_node.post_blocks(encode_records(&builder, start_height)).0, 200);
+            }
+            let status = follower.get_status();
+            (status["ready"] == true && status["held_height"].as_u64() >= Some(end_height)).then_some(())
+        });
+    }
+    wait_until(|| {
+        let true_height =
+            builder.get_next_height() - 1 + (read_time_ms() - timestamp_ms) / (EXPECTED_INTERVAL_MS / 2);
+        let status = follower.get_status();
+        let lag = true_height - status["held_height"].as_u64().unwrap();
+        assert!(status["ready"] == false || lag <= 20, "ready at a lag of {lag} blocks");
+        (lag > 21).then_some(())
+    });
 }
 
 #[test]

@@ -91,7 +91,7 @@ fn import_and_status_name_a_chain_that_exceeds_the_cap() {
         let mut builder =
             ChainBuilder::with_handovers(&parameters, handover_interval.try_into().ok()).unwrap();
         let (workspace, mut stream) = (Workspace::new(0), Vec::new());
-        for height in 0..=256 {
+        for height in 0..=512 {
             let record = builder.append_block(height * 5000, vec![0; 50_000].into(), false);
             write_record(&*builder.get_genesis().ledger, &record, &mut stream);
         }
@@ -109,7 +109,7 @@ fn import_and_status_name_a_chain_that_exceeds_the_cap() {
         assert_eq!(status["storage_alarm"].is_string(), is_over_cap);
         assert_eq!(
             status["validators"][0]["public_key"],
-            hex::encode(builder.derive_keys(257)[0].get_public_key())
+            hex::encode(builder.derive_keys(513)[0].get_public_key())
         );
     }
 }

@@ -16,7 +16,7 @@ use crate::certificate::decode_certificate;
 use crate::header::decode_header;
 use crate::json::{encode_block, encode_validator, encode_value};
 use crate::ledger::CometLedger;
-use crate::proto::{Block, Commit};
+use crate::proto::{self, Block, Commit};
 use crate::transition::Validators;
 use crate::validators::Validator;
 
@@ -53,7 +53,7 @@ impl Methods {
         let result = match method {
             "block" => return self.get_block(self.select_height(parameters, 0)?, reservation).await,
             "header" => {
-                json!({ "header": encode_value(&decode_header(&self.read_header(self.select_height(parameters, 0)?).await?).0)? })
+                json!({ "header": encode_value(&self.complete_header(&self.read_header(self.select_height(parameters, 0)?).await?).await?)? })
             }
             "commit" => self.get_commit(self.select_height(parameters, 0)?).await?,
             // The last header fixes the validators of the next block.
@@ -94,6 +94,15 @@ impl Methods {
         Ok(self.node.read_header(height).await?)
     }
 
+    /// Returns CometBFT's form of `header`, whose `last_block_id` follows from its parent.
+    async fn complete_header(&self, header: &Header) -> Result<proto::Header, RpcError> {
+        let mut proto_header = decode_header(header).0;
+        if let Some(parent_height) = header.height.checked_sub(1) {
+            proto_header.last_block_id = Some(decode_header(&self.read_header(parent_height).await?).1);
+        }
+        Ok(proto_header)
+    }
+
     /// Reads the body from the disk or from peers.
     async fn read_block(&self, header: &Header) -> Result<Block, RpcError> {
         let mut parser = RecordParser::new(self.ledger.clone());
@@ -123,7 +132,7 @@ impl Methods {
 
     async fn get_commit(&self, height: u64) -> Result<Value, RpcError> {
         let header = self.read_header(height).await?;
-        let proto_header = decode_header(&header).0;
+        let proto_header = self.complete_header(&header).await?;
         let tip_commit = self.read_chain(move |chain| read_tip_commit(chain, &header)).await?;
         let is_canonical = tip_commit.is_none();
         let commit = match tip_commit {

@@ -88,3 +88,24 @@ fn other_transition_of_a_certified_header_is_a_lie() {
         "{error}"
     );
 }
+
+#[test]
+fn proof_authenticates_the_changes_of_its_block() {
+    let mut builder = ChainBuilder::new(FIRST_HEIGHT, &[60, 30, 10]);
+    for next_powers in [[60, 30, 10], [61, 30, 10], [61, 30, 11], [61, 30, 11]] {
+        append_block(&mut builder, 0, Some(&next_powers));
+    }
+    let (ledger, mut records) = (build_genesis(&builder).ledger, convert_chain(&builder));
+    let verify_block = |records: &[Record], heights: &[usize]| {
+        let get_prefix =
+            |&height: &usize| (records[height].header.clone(), records[height].certificate.clone());
+        let mut proof = encode_proof_prefix(&*ledger, &Vec::from_iter(heights.iter().map(get_prefix)));
+        write_record(&*ledger, &records[2], &mut proof);
+        verify_proof(&*ledger, proof.into()).is_ok()
+    };
+    assert!(verify_block(&records, &[0, 1, 2, 3]) && !verify_block(&records, &[0, 2, 3]));
+    let compact = &mut records[2].header.compact;
+    let power_offset = compact.len() - 8;
+    compact[power_offset] += 1;
+    assert!(!verify_block(&records, &[0, 1, 2, 3]) && !verify_block(&records, &[0, 2, 3]));
+}

@@ -21,6 +21,8 @@ pub struct ChainBuilder {
     keys: Vec<ValidatorKey>,
     /// Set for the standard ledger.
     handover_interval: Option<NonZeroU64>,
+    /// The changes of a validator that headers list as replacements before the next one is a handover.
+    max_replacement_count: u64,
     cursor: ChainCursor,
 }
 
@@ -41,7 +43,25 @@ impl ChainBuilder {
         let genesis = file.build_genesis()?;
         let cursor = ChainCursor::new(&*genesis.ledger);
         let (keys, parameters) = (parameters.derive_keys(0), parameters.clone());
-        Ok(Self { genesis, genesis_text: file.to_toml(), parameters, keys, handover_interval, cursor })
+        Ok(Self {
+            genesis,
+            genesis_text: file.to_toml(),
+            parameters,
+            keys,
+            handover_interval,
+            max_replacement_count: 0,
+            cursor,
+        })
+    }
+
+    /// Like [`with_handovers`](Self::with_handovers), but a change is a handover only where it cannot be a replacement.
+    pub fn with_replacements(
+        parameters: &ChainParameters,
+        change_interval: NonZeroU64,
+    ) -> Result<Self, GenesisError> {
+        let max_replacement_count =
+            standard::get_max_replacement_count(parameters.validator_count.into()) as u64;
+        Ok(Self { max_replacement_count, ..Self::with_handovers(parameters, Some(change_interval))? })
     }
 
     /// Returns the parsed form of [`get_genesis_text`](Self::get_genesis_text).
@@ -61,15 +81,18 @@ impl ChainBuilder {
 
     /// Returns the keys of the validators that certify `height`, in index order.
     pub fn derive_keys(&self, height: u64) -> Vec<ValidatorKey> {
-        let handover_count = self.handover_interval.map_or(0, |interval| height / interval);
-        let derive_key = |(index, first_key): (u16, &ValidatorKey)| match handover_count
-            .saturating_sub(index.into())
-            .div_ceil(self.keys.len() as u64)
-        {
-            0 => first_key.clone(),
-            replacement_count => self.parameters.derive_key(replacement_count, index),
-        };
-        (0..=u16::MAX).zip(&self.keys).map(derive_key).collect()
+        (0..self.keys.len() as u16).map(|index| self.derive_key(self.count_changes(height), index)).collect()
+    }
+
+    fn count_changes(&self, height: u64) -> u64 {
+        self.handover_interval.map_or(0, |interval| height / interval)
+    }
+
+    fn derive_key(&self, change_count: u64, index: u16) -> ValidatorKey {
+        match change_count.saturating_sub(index.into()).div_ceil(self.keys.len() as u64) {
+            0 => self.keys[usize::from(index)].clone(),
+            generation => self.parameters.derive_key(generation, index),
+        }
     }
 
     /// Returns whether the block at `height` needs a certificate, as a checkpoint or a handover.
@@ -78,7 +101,32 @@ impl ChainBuilder {
     }
 
     fn is_handover(&self, height: u64) -> bool {
-        self.handover_interval.is_some_and(|interval| (height + 1) % interval == 0)
+        self.handover_interval.is_some() && self.get_term_start(height + 1) == height + 1
+    }
+
+    /// Returns the first height after the last handover below `height`.
+    fn get_term_start(&self, height: u64) -> u64 {
+        let Some(interval) = self.handover_interval else { return 0 };
+        // A checkpoint has a certificate anyway, so it hands over if changes are frequent.
+        let is_frequent = self.max_replacement_count > 0 && interval.get() < CHECKPOINT_INTERVAL;
+        let start_height = match height.checked_sub(1).filter(|_| is_frequent) {
+            Some(parent_height) => parent_height - parent_height % CHECKPOINT_INTERVAL + 1,
+            None => 0,
+        };
+        let change_count = height / interval - start_height / interval;
+        let handover_change = height / interval - change_count % (self.max_replacement_count + 1);
+        start_height.max(handover_change * interval.get())
+    }
+
+    /// Returns the validators of `height` that the last handover did not name.
+    fn list_replacements(&self, height: u64) -> Vec<(u16, [u8; 32])> {
+        let [old_count, count] =
+            [self.get_term_start(height), height].map(|height| self.count_changes(height));
+        let indices = (old_count..count).map(|change| (change % self.keys.len() as u64) as u16);
+        let mut replacements =
+            Vec::from_iter(indices.map(|index| (index, self.derive_key(count, index).get_public_key())));
+        replacements.sort_unstable();
+        replacements
     }
 
     /// Returns the cursor after the last block.
@@ -103,7 +151,8 @@ impl ChainBuilder {
         if self.handover_interval.is_some() {
             let next_keys = self.is_handover(header.height).then(|| self.derive_keys(header.height + 1));
             let public_keys = Vec::from_iter(next_keys.iter().flatten().map(ValidatorKey::get_public_key));
-            header = standard::extend_header(header, &public_keys);
+            let replacements = self.list_replacements(header.height);
+            header = standard::extend_header(header, &public_keys, &replacements);
         }
         self.set_tip(&header);
         header

@@ -1,6 +1,8 @@
 //! Decides who certified a conflicting branch, and whether their word can still halt a node.
 
-use cistern_ledger::{Header, HeaderBatch, Ledger, ValidatorState};
+use std::collections::HashSet;
+
+use cistern_ledger::{Header, HeaderBatch, Ledger, Validator, ValidatorState};
 use cistern_store::Store;
 
 use crate::clock::read_clocks;
@@ -20,26 +22,48 @@ pub(crate) fn allows_handovers(ledger: &dyn Ledger) -> bool {
     ledger.get_initial_validators() != ValidatorState::default()
 }
 
-/// Whether `validators` made the first certificate at or above `height` of `batch`, which expands to `headers`.
-pub(super) fn is_certified_by(
-    ledger: &dyn Ledger,
-    batch: &HeaderBatch,
-    headers: &[Header],
-    validators: &ValidatorState,
-    height: u64,
-) -> bool {
-    batch.certificates.iter().find(|entry| entry.0 >= height).is_some_and(|(height, certificate)| {
-        let header = headers.iter().find(|header| header.height == *height);
-        header.is_some_and(|header| ledger.verify_certificate(validators, header, certificate).is_ok())
-    })
+/// The validators that made a certificate of a conflicting branch.
+pub(super) struct Signers<'a> {
+    /// The state against which the certificate is valid.
+    validators: &'a ValidatorState,
+    keys: HashSet<Vec<u8>>,
 }
 
-/// Whether the held chain shows that `validators`, who certify its `height`, were in office during the trusting period. That
+impl<'a> Signers<'a> {
+    /// Returns the signers of the first certificate at or above `height` of `batch`, which expands to `headers`, if it is valid
+    /// for `validators`.
+    pub(super) fn verify(
+        ledger: &dyn Ledger,
+        batch: &HeaderBatch,
+        headers: &[Header],
+        validators: &'a ValidatorState,
+        height: u64,
+    ) -> Option<Self> {
+        let (height, certificate) = batch.certificates.iter().find(|entry| entry.0 >= height)?;
+        let header = headers.iter().find(|header| header.height == *height)?;
+        ledger.verify_certificate(validators, header, certificate).ok()?;
+        Some(Self {
+            validators,
+            keys: ledger.list_signers(validators, header, certificate).into_iter().collect(),
+        })
+    }
+
+    /// Whether the signers are a quorum of `validators`, which may have another order or other powers.
+    pub(super) fn is_quorum_of(&self, ledger: &dyn Ledger, validators: &ValidatorState) -> bool {
+        let members = ledger.list_validators(validators);
+        let get_power = |member: &Validator| u128::from(member.voting_power);
+        let power: u128 =
+            members.iter().filter(|member| self.keys.contains(&member.public_key)).map(get_power).sum();
+        self.validators == validators || 3 * power > 2 * members.iter().map(get_power).sum::<u128>()
+    }
+}
+
+/// Whether the held chain shows that `signers`, who are validators of its `height`, were in office during the trusting period. That
 /// period ends now, by the later of the local clock and the tip's timestamp.
 pub(super) fn is_within_trusting_period(
     ledger: &dyn Ledger,
     store: &Store,
-    validators: &ValidatorState,
+    signers: &Signers,
     height: u64,
 ) -> bool {
     let tip_cursor = store.get_cursor();
@@ -50,7 +74,9 @@ pub(super) fn is_within_trusting_period(
     });
     first_height < tip_cursor.next_height
         && (first_height <= height
-            || store.read_cursor(first_height).is_ok_and(|cursor| cursor.validators == *validators))
+            || store
+                .read_cursor(first_height)
+                .is_ok_and(|cursor| signers.is_quorum_of(ledger, &cursor.validators)))
 }
 
 /// Returns the highest height below `end_height` that a search must not skip: the start of the current validators' term,

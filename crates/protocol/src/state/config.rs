@@ -22,6 +22,8 @@ pub struct Config {
     pub chain_id: ChainId,
     /// The least time between two block timestamps.
     pub block_interval_ms: u64,
+    /// The result of `Ledger::estimate_compact_bytes`.
+    pub compact_header_bytes: u64,
     /// The result of `Ledger::get_split_alignment`.
     pub split_alignment: Option<u64>,
     /// The coding parameters from the genesis file.

@@ -31,8 +31,6 @@ const LOOKAHEAD_GAIN: u64 = 8;
 const MAX_SPECULATIVE_COUNT: usize = 2;
 /// The blocks by which a claimed tip may exceed what the local clock allows and still be plausible.
 const PLAUSIBLE_EXCESS_BLOCKS: u64 = 5;
-/// The assumed size of a compact header, used only for timing.
-const ESTIMATED_HEADER_BYTES: u64 = 44;
 /// Fewer headers than this follow a peer's tip, and are no part of a bulk download.
 const MAX_TIP_RANGE_LENGTH: u64 = CHECKPOINT_INTERVAL / 2;
 /// The size of about one interval of headers with its certificate.
@@ -325,9 +323,12 @@ fn request_prefix(
     }
     let narrow_need = |need: &mut Need, peer: &Peer| {
         gap.start = end.min(peer.get_next_height());
-        *need = create_need(start..gap.start);
+        *need = create_need(node, start..gap.start);
     };
-    fetcher.get_engine(node, actions).fetch_part(create_need(start..end), &sources, narrow_need).is_some()
+    fetcher
+        .get_engine(node, actions)
+        .fetch_part(create_need(node, start..end), &sources, narrow_need)
+        .is_some()
 }
 
 /// Whether a request to `peer` is too unlikely to succeed to keep its heights from being requested elsewhere.
@@ -344,7 +345,7 @@ fn get_max_plausible_next_height(node: &NodeState) -> u64 {
     })
 }
 
-fn create_need(heights: Range<u64>) -> Need {
-    let byte_count = (heights.end - heights.start) * ESTIMATED_HEADER_BYTES;
+fn create_need(node: &NodeState, heights: Range<u64>) -> Need {
+    let byte_count = (heights.end - heights.start) * node.config.compact_header_bytes;
     Need::new(Requester::Headers, Priority::Urgent, Request::Headers { heights }, byte_count)
 }

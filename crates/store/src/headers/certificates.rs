@@ -8,10 +8,10 @@ use cistern_code::{DEFAULT_CERTIFICATE_BUDGET, get_certificate_budget};
 use cistern_ledger::{Certificate, ChainCursor, Header, VerifiedCertificate};
 
 use super::HeaderStore;
+use super::compression::encode_segment;
 use super::segment::HeaderSegment;
 use crate::certificates::IntervalRecord;
 use crate::error::{Result, StoreError, catch_damage};
-use crate::format;
 
 impl HeaderStore {
     pub fn get_interval_summary(&self, interval: u64) -> IntervalSummary {
@@ -164,6 +164,6 @@ impl HeaderStore {
 
     fn compute_budget(&self, segment: &HeaderSegment) -> Result<u64> {
         let body_bytes = self.expand_segment(segment)?.iter().map(|header| header.body_length).sum();
-        Ok(get_certificate_budget(&self.genesis, body_bytes, format::encode_value(segment).len() as u64))
+        Ok(get_certificate_budget(&self.genesis, body_bytes, encode_segment(segment).len() as u64))
     }
 }

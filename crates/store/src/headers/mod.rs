@@ -11,6 +11,7 @@
 //! becomes a hole, which appending its headers again fills.
 
 mod certificates;
+mod compression;
 mod read;
 mod restore;
 pub(crate) mod segment;
@@ -321,13 +322,13 @@ impl HeaderStore {
     fn write_segment(&self, mut segment: HeaderSegment) -> Result<()> {
         self.move_optional_certificates(&mut segment)?;
         let index = segment.get_index();
-        self.packs.append_frame(index / PACK_SEGMENT_COUNT, index, &format::encode_value(&segment))
+        self.packs.append_frame(index / PACK_SEGMENT_COUNT, index, &compression::encode_segment(&segment))
     }
 
     fn read_packed_segment(&self, index: u64) -> Result<HeaderSegment> {
         let log = self.packs.get_log(index / PACK_SEGMENT_COUNT)?;
         let payload = log.read_frame(index, |byte_count| vec![0; byte_count])?;
-        let segment = HeaderSegment::parse(&payload).ok();
+        let segment = compression::decode_segment(&payload).ok();
         segment
             .filter(|segment| segment.get_heights() == get_segment_heights(index..index + 1))
             .ok_or_else(|| self.describe_damage(index, FormatError::Malformed))

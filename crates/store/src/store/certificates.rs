@@ -198,7 +198,15 @@ impl Store {
         if height >= next_height {
             return Err(StoreError::UnknownHeight { height, next_height });
         }
-        self.collect_handovers(0..height, on_header)?;
+        let ledger = &*self.genesis.ledger;
+        let mut validators = ledger.get_initial_validators();
+        self.collect_handovers(0..height, &mut |header, certificate| {
+            validators = ledger.get_handover(&header).expect("the header is a handover");
+            on_header(header, certificate);
+        })?;
+        if ledger.verify_transition(&validators, &self.headers.read_cached_header(height)?).is_err() {
+            self.read_term_headers(height)?.into_iter().for_each(|header| on_header(header, None));
+        }
         let end_height = height.next_multiple_of(CHECKPOINT_INTERVAL) + 1;
         let mut certificates = self.read_certificates(height..end_height.min(next_height))?;
         if certificates.is_empty() {
@@ -212,6 +220,20 @@ impl Store {
             on_header(header, certificate);
         }
         Ok(())
+    }
+
+    /// Returns the headers after the last handover below `end_height`.
+    fn read_term_headers(&self, end_height: u64) -> Result<Vec<Header>> {
+        let mut headers = Vec::new();
+        for height in (0..end_height).rev() {
+            let header = self.headers.read_cached_header(height)?;
+            if self.genesis.ledger.get_handover(&header).is_some() {
+                break;
+            }
+            headers.push(header);
+        }
+        headers.reverse();
+        Ok(headers)
     }
 
     /// Bisects `heights`. A range that ends with the validators that it starts with needs no handover.

@@ -20,7 +20,8 @@ impl Store {
         (compute_percent(stored_bytes - FIXED_ALLOWANCE_BYTES) > CAP_PERCENT).then(|| {
             format!(
                 "slices and headers take {:.2}% of sealed history, over the cap of {CAP_PERCENT}%: for a mean body of {} \
-                 bytes, every node keeps {header_bytes} bytes of headers, handovers and their certificates",
+                 bytes, every node keeps {header_bytes} bytes of headers, handovers and their certificates; a new network \
+                 can make slices smaller with a larger coding.symbol_count",
                 compute_percent(stored_bytes),
                 sealed_bytes / block_count,
             )

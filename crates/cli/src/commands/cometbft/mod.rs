@@ -64,6 +64,10 @@ pub(crate) struct GenesisFlags {
     #[arg(long, value_name = "SIZE")]
     max_block_bytes: Option<Size>,
 
+    /// The mean block size for which the storage cap must hold [default: the mean of 100 blocks across history]
+    #[arg(long, value_name = "SIZE")]
+    mean_block_bytes: Option<Size>,
+
     /// The most validators that the chain will ever have [default: 300, or twice the first count if it is more]
     #[arg(long, value_name = "COUNT")]
     max_validator_count: Option<u16>,
@@ -109,7 +113,8 @@ fn print_genesis(flags: &GenesisFlags) -> Result<()> {
         max_validator_count: flags.max_validator_count,
         pin_height: flags.pin_height,
     };
-    let mut file = GenesisFile::fetch(&flags.source.create_client()?, options)?;
+    let client = flags.source.create_client()?;
+    let mut file = GenesisFile::fetch(&client, options)?;
     // Symbols end at 64 KiB parts, so with default epochs a rebuild downloads a sixth more than history.
     file.coding.epoch_bytes *= 2;
     // Manifest keys can be added later, and larger epochs cannot.
@@ -117,6 +122,15 @@ fn print_genesis(flags: &GenesisFlags) -> Result<()> {
         file.coding.epoch_bytes *= 2;
         cistern_code::validate_coding(&file.build_genesis()?)
             .context("no epoch size has room for manifests; lower --max-validator-count")?;
+    }
+    let block_bytes = (flags.mean_block_bytes)
+        .map_or_else(|| client.measure_block_bytes(file.first_height), |size| Ok(size.byte_count))?;
+    match cistern_code::fit_coding(&file.build_genesis()?, block_bytes) {
+        Some(coding) => file.coding = coding,
+        None => tracing::warn!(
+            "with a mean block of {block_bytes} bytes, headers take a node over the 1.5% storage cap with each coding.symbol_count up to {}",
+            cistern_code::MAX_FITTED_SYMBOL_COUNT
+        ),
     }
     write_output(file.to_toml().as_bytes())
 }
