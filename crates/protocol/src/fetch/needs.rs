@@ -3,6 +3,7 @@
 //! A consumer states each need at every poll until it has the data. The engine schedules that poll when a request
 //! ends, so a consumer has no retry, timeout or hedge of its own. `journal/needs.md` has the measurements.
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -112,14 +113,17 @@ impl Engine<'_> {
         }
         let is_expired = self.requests.is_need_expired(need.requester, &need.request);
         let (mut max_wait_s, mut unstarted_ids) = (f64::INFINITY, Vec::new());
+        let mut other_sources = Cow::Borrowed(sources);
         for copy in self.requests.iter_claims(need.requester).filter(|claim| claim.request == need.request) {
             max_wait_s = max_wait_s.min(self.get_max_hedge_wait_s(copy)?);
             if copy.finish_at_s - copy.sent_at_s <= self.estimate_due_s(&need, sources) {
                 return None;
             }
+            // A hedge on the same connection would only queue a duplicate behind the request.
+            other_sources.to_mut().retain(|&source| source != copy.connection);
             unstarted_ids.extend((!copy.has_started() && !is_expired).then_some(copy.id));
         }
-        let id = self.send_to_best_source(need, sources, max_wait_s, |_, _| {})?;
+        let id = self.send_to_best_source(need, &other_sources, max_wait_s, |_, _| {})?;
         unstarted_ids.into_iter().for_each(|id| self.requests.cancel(id, self.actions));
         Some(id)
     }

@@ -77,6 +77,18 @@ fn slow_request_is_hedged_only_past_its_deadline_however_slow_the_median_peer_is
 }
 
 #[test]
+fn late_request_is_not_hedged_at_its_own_peer() {
+    let (mut client, need) = (create_measured_client(&[1e6, 1e6], &[]), create_need(0, Priority::Bulk));
+    (0..100).for_each(|_| client.peers.get_mut(ConnectionId(0)).unwrap().record_verified_response());
+    assert_eq!(client.fetch_among(need.clone(), &[0]), Some(0));
+    // The peer's backlog is estimated anew at each check, and a response can meanwhile have cleared it.
+    client.requests.pending.values_mut().for_each(|pending| pending.finish_at_s += 100.0);
+    client.peers.get_mut(ConnectionId(0)).unwrap().free_at_s = 0.0;
+    assert_eq!(client.fetch_among(need.clone(), &[0]), None);
+    assert_eq!(client.fetch_among(need, &[0, 1]), Some(1));
+}
+
+#[test]
 fn full_window_admits_only_a_bounded_number_of_urgent_needs() {
     let mut client = Client::new(1e6, vec![1e6; 200]);
     (0..100).for_each(|index| _ = client.send_request(index, Requester::Rebuild, DROPLET));

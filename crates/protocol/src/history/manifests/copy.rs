@@ -239,13 +239,9 @@ impl Copier {
             _ => None,
         });
         for (request, byte_count) in needs {
-            let mut sources = fetcher.peers.list_connections(|peer| {
+            let sources = fetcher.peers.list_connections(|peer| {
                 peer.offers_response(&request) && (!self.is_paused || peer.is_on_probation())
             });
-            // A hedge on the same connection would only queue a duplicate behind the request.
-            for claim in fetcher.requests.iter_need_claims(Requester::Manifests, &request) {
-                sources.retain(|&source| source != claim.connection);
-            }
             let need = Need::new(Requester::Manifests, Priority::Bulk, request, byte_count);
             fetcher.get_engine(node, actions).fetch_among(need, &sources);
         }
