@@ -11,6 +11,7 @@ use std::time::Duration;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::class::{Class, ClassifiedRequest, FlowId};
+use super::responses::SMALL_RESPONSE_BYTES;
 use crate::wire::ids::{ConnectionId, RequestId};
 
 /// The tag of an idle flow is kept, so that a new connection does not reset it. Past this count, the tags that
@@ -25,6 +26,8 @@ pub(super) type QueueKey = (ConnectionId, Class);
 pub(super) struct FairQueue {
     /// Has no empty queue.
     queues: BTreeMap<QueueKey, VecDeque<ClassifiedRequest>>,
+    /// The queued requests that may use the slots for small responses.
+    small_count: usize,
     tags: FxHashMap<FlowId, f64>,
     /// The bytes that a flow of weight 1 would have got if it had always had a request.
     virtual_time: f64,
@@ -53,6 +56,7 @@ impl FairQueue {
             let min_tag = self.virtual_time - MAX_CREDIT_BYTES;
             self.tags.entry(flow).and_modify(|tag| *tag = tag.max(min_tag)).or_insert(min_tag);
         }
+        self.small_count += usize::from(is_small(&request));
         self.queues.entry(key).or_default().push_back(request);
     }
 
@@ -61,10 +65,7 @@ impl FairQueue {
         &self,
         is_eligible: impl Fn(ConnectionId, &ClassifiedRequest) -> bool,
     ) -> Option<QueueKey> {
-        let ends = self
-            .iter_heads(is_eligible)
-            .map(|(key, head, start)| (start + head.byte_count as f64 / head.weight, key));
-        ends.min_by(|left, right| left.0.total_cmp(&right.0)).map(|(_, key)| key)
+        find_earliest_end(self.iter_heads(is_eligible))
     }
 
     /// Returns a queue that `is_eligible` accepts, with the same probability for each group. Clients cannot predict
@@ -84,9 +85,24 @@ impl FairQueue {
         &mut self,
         is_eligible: impl Fn(ConnectionId, &ClassifiedRequest) -> bool,
     ) -> Option<QueueKey> {
-        let min_start = self.iter_heads(&is_eligible).map(|(_, _, start)| start).reduce(f64::min)?;
+        let mut min_start = f64::INFINITY;
+        let key = find_earliest_end(
+            self.iter_heads(is_eligible).inspect(|head| min_start = min_start.min(head.2)),
+        )?;
         self.virtual_time = self.virtual_time.max(min_start);
-        self.find_first(is_eligible)
+        Some(key)
+    }
+
+    /// Whether `is_eligible` accepts the first request of any queue. It usually visits one.
+    pub(super) fn has_eligible(
+        &self,
+        is_eligible: impl Fn(ConnectionId, &ClassifiedRequest) -> bool,
+    ) -> bool {
+        self.queues.iter().any(|(key, queue)| is_eligible(key.0, &queue[0]))
+    }
+
+    pub(super) fn has_small_request(&self) -> bool {
+        self.small_count > 0
     }
 
     fn iter_heads(
@@ -142,12 +158,16 @@ impl FairQueue {
 
     /// Returns the requests that it has removed.
     pub(super) fn remove_client(&mut self, connection: ConnectionId) -> Vec<ClassifiedRequest> {
-        self.queues.extract_if(get_key_range(connection), |_, _| true).flat_map(|(_, queue)| queue).collect()
+        let queues = self.queues.extract_if(get_key_range(connection), |_, _| true);
+        let requests = Vec::from_iter(queues.flat_map(|(_, queue)| queue));
+        self.small_count -= requests.iter().filter(|request| is_small(request)).count();
+        requests
     }
 
     fn remove_at(&mut self, key: QueueKey, index: usize) -> Option<ClassifiedRequest> {
         let queue = self.queues.get_mut(&key)?;
         let request = queue.remove(index);
+        self.small_count -= usize::from(request.as_ref().is_some_and(is_small));
         if queue.is_empty() {
             self.queues.remove(&key);
         }
@@ -157,6 +177,17 @@ impl FairQueue {
     fn get_tag(&self, flow: FlowId) -> f64 {
         self.tags.get(&flow).copied().unwrap_or(self.virtual_time)
     }
+}
+
+fn find_earliest_end<'a>(
+    heads: impl Iterator<Item = (QueueKey, &'a ClassifiedRequest, f64)>,
+) -> Option<QueueKey> {
+    let ends = heads.map(|(key, head, start)| (start + head.byte_count as f64 / head.weight, key));
+    ends.min_by(|left, right| left.0.total_cmp(&right.0)).map(|(_, key)| key)
+}
+
+fn is_small(request: &ClassifiedRequest) -> bool {
+    request.byte_count <= SMALL_RESPONSE_BYTES
 }
 
 fn get_key_range(connection: ConnectionId) -> RangeInclusive<QueueKey> {

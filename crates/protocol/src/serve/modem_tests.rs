@@ -1,5 +1,6 @@
 //! A server whose sockets drain at once into the first-in first-out queue of a modem, in virtual time.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 
 use super::tests::{DROPLET, MAX_UNSENT_BYTES, STANDING, create_peer, poll_server};
@@ -87,6 +88,17 @@ fn window_fills_any_uplink_with_a_short_queue() {
     for (utilization, max_queue_time) in results {
         assert!(utilization > 0.95 && max_queue_time < MAX_QUEUE_TIME, "{results:?}");
     }
+}
+
+#[test]
+fn many_clients_get_fewer_echoes_than_half_of_their_responses() {
+    let (bytes_per_s, echo_count) = (3e6, Cell::new(0.0));
+    let (utilization, _) = run_uplink(bytes_per_s, Duration::ZERO, |_| {
+        echo_count.set(echo_count.get() + 1.0);
+        true
+    });
+    let response_count = utilization * bytes_per_s * 20.0 / RESPONSE_BYTES as f64;
+    assert!(utilization > 0.95 && echo_count.get() < response_count / 2.0, "{utilization}, {echo_count:?}");
 }
 
 #[test]

@@ -44,6 +44,10 @@ pub(super) struct Response {
     pub is_cancelled: bool,
     /// Whether its socket has taken it.
     pub is_sent: bool,
+    /// Its position in the order in which sockets took the responses.
+    pub sent_index: u64,
+    /// Whether the echo of a later bulk response also ends it.
+    pub is_cumulative: bool,
     /// The drain time of its client at `started_at`.
     pub client_drain_time: Duration,
     /// Whether the last response to its group was outpaced.
@@ -95,6 +99,8 @@ impl Responses {
             started_at: now,
             is_cancelled: false,
             is_sent: false,
+            sent_index: 0,
+            is_cumulative: false,
             sent_bytes: 0,
             drained_bytes: 0,
             drained_at: now,
@@ -168,6 +174,16 @@ impl Responses {
                 self.drain_records.insert(response.classified.group, record);
             }
         }
+    }
+
+    /// Ends the responses that the reply to the echo of `key` acknowledges cumulatively, and returns their size. They
+    /// entered the uplink earlier, so they have left it.
+    pub(super) fn remove_earlier_responses(&mut self, key: ResponseKey) -> u64 {
+        let Some(Response { classified, sent_index, .. }) = self.entries.get(&key) else { return 0 };
+        let end_index = if classified.class == Class::Bulk { *sent_index } else { 0 };
+        let is_earlier =
+            |_: &_, response: &mut Response| response.is_cumulative && response.sent_index < end_index;
+        self.entries.extract_if(.., is_earlier).map(|(_, response)| response.classified.byte_count).sum()
     }
 
     /// Returns the size of the response.

@@ -80,6 +80,7 @@ impl Slots {
     pub(super) fn add_sample(
         &mut self,
         now: Duration,
+        echo_interval: Duration,
         queue: &mut QueueDelay,
         responses: &Responses,
         is_limiting: bool,
@@ -89,7 +90,8 @@ impl Slots {
         }
         let delay_s = queue.get_delay_s(now);
         let is_busy = delay_s >= IDLE_DELAY_S;
-        let max_elapsed_s = if is_busy { MAX_BUSY_SAMPLE_S } else { MAX_IDLE_SAMPLE_S };
+        let max_elapsed_s =
+            if is_busy { MAX_BUSY_SAMPLE_S } else { MAX_IDLE_SAMPLE_S.max(echo_interval.as_secs_f64()) };
         let elapsed_s = (now - std::mem::replace(&mut self.sampled_at, now)).as_secs_f64();
         self.busy_fraction += elapsed_s.min(MAX_BUSY_SAMPLE_S) / BUSY_TIME_CONSTANT_S
             * (f64::from(is_busy) - self.busy_fraction);

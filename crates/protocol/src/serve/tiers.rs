@@ -101,6 +101,15 @@ impl TieredQueue {
         self.queues[..Tier::Spare as usize].iter().flat_map(FairQueue::iter_keys)
     }
 
+    /// The number of clients that wait for history.
+    pub(super) fn count_history_queues(&self) -> usize {
+        self.queues[Tier::History as usize].iter_keys().len()
+    }
+
+    pub(super) fn iter_queues(&self) -> impl Iterator<Item = (Tier, &FairQueue)> {
+        TIERS.into_iter().zip(&self.queues)
+    }
+
     pub(super) fn count_requests(&self, connection: ConnectionId) -> usize {
         self.queues.iter().map(|queue| queue.count_requests(connection)).sum()
     }
