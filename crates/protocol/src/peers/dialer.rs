@@ -49,6 +49,11 @@ const MAX_SEED_WAIT: Duration = Duration::from_secs(1);
 /// The dials in progress to the addresses of inbound peers.
 const MAX_CONFIRMATION_COUNT: usize = 32;
 
+/// While this many joiners fetch from the node, it confirms one address in each interval. Each joiner dials hundreds of
+/// holders, and a few confirmations spread its record.
+const MIN_LOADED_CLIENT_COUNT: usize = 8;
+const LOADED_CONFIRMATION_INTERVAL: Duration = Duration::from_secs(2);
+
 const IDLE_ROTATION_INTERVAL: Duration = Duration::from_secs(60);
 const SHORT_ROTATION_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -62,6 +67,7 @@ pub(super) struct Dialer {
     dial_backs: BTreeSet<SocketAddr>,
     /// The open inbound connections whose listening address no dial has reached.
     pub unconfirmed_peers: BTreeSet<ConnectionId>,
+    last_confirmation_at: Duration,
     budget: TokenBucket,
     last_round_at: Duration,
     pub next_round_at: Duration,
@@ -80,6 +86,7 @@ impl Dialer {
             queued_dials: BTreeSet::new(),
             dial_backs: BTreeSet::new(),
             unconfirmed_peers: BTreeSet::new(),
+            last_confirmation_at: now,
             budget: TokenBucket::new(now, DIAL_BURST_COUNT),
             last_round_at: now,
             next_round_at: now,
@@ -168,9 +175,18 @@ impl Peering {
             self.start_dial(now, address, actions);
             free_count -= 1;
         }
-        while free_count > 0
-            && let Some(id) = self.dialer.unconfirmed_peers.pop_first()
-        {
+        let clients = self.connections.iter().filter(|(_, connection)| now < connection.client_until);
+        let is_loaded = clients.take(MIN_LOADED_CLIENT_COUNT).count() == MIN_LOADED_CLIENT_COUNT;
+        while free_count > 0 && !self.dialer.unconfirmed_peers.is_empty() {
+            let due_at = self.dialer.last_confirmation_at + LOADED_CONFIRMATION_INTERVAL;
+            if is_loaded && now < due_at {
+                self.dialer.next_round_at = self.dialer.next_round_at.min(due_at);
+                return;
+            }
+            // The earlier joiners were confirmed before the holders had many clients.
+            let peers = &mut self.dialer.unconfirmed_peers;
+            let id =
+                if is_loaded { peers.pop_last() } else { peers.pop_first() }.expect("the set is not empty");
             if let Some(address) = self.connections.get(id).and_then(Connection::get_listen_address)
                 && self
                     .book
@@ -181,6 +197,7 @@ impl Peering {
                 && self.iter_outbound_handshakes().all(|connection| connection.info.address != address)
             {
                 self.start_dial(now, address, actions);
+                self.dialer.last_confirmation_at = now;
                 free_count -= 1;
             }
         }

@@ -138,6 +138,10 @@ impl PeerDemand {
                 peering.drop_peer(node.now, connection, reason, actions);
             }
         }
+        // Where joiners fill the servers, a substitute would only take from another joiner, and cost two handshakes.
+        if is_joiner && !is_short && fetcher.peers.are_loaded() {
+            return;
+        }
         // A peer is dropped only to make room, so one that may still help is never lost for nothing.
         // While the current peers suffice, one that was tried before is no better than they are.
         let has_substitute =

@@ -59,6 +59,8 @@ pub(crate) struct Announcer {
     version: u64,
     /// The last version that did more than add headers and raw bodies.
     slice_version: u64,
+    /// The last version that changed the load to `Serving`.
+    serving_version: u64,
     key_claims: KeyClaims,
     /// The last version that changed `key_claims`.
     key_version: u64,
@@ -185,6 +187,9 @@ impl Announcer {
             self.refresh_certificates(node);
             self.version += 1;
             self.slice_version = self.version;
+            if load == Load::Serving {
+                self.serving_version = self.version;
+            }
             self.schedule_round(node.get_time());
         }
     }
@@ -390,7 +395,10 @@ impl Announcer {
             || self.has_blocks_for(peer)
             || self.has_other_certificates_for(peer, sent);
         let delay = has_news.then(|| timing.get_holdings_report_interval())?;
-        let is_urgent = peer.announcement.is_subscribed || sent.version < self.alarm_version;
+        // A joiner hedges and dials less once it knows that the uplinks are full.
+        let is_urgent = peer.announcement.is_subscribed
+            || sent.version < self.alarm_version
+            || sent.version < self.serving_version && peer.is_syncing();
         Some(if is_urgent { Duration::ZERO } else { sent.sent_at + delay })
     }
 
