@@ -277,6 +277,8 @@ pub(crate) struct Peers {
     pub(crate) fast: Speed,
     /// `typical`, but no slower than [`Speed::INITIAL`] while one address group could set it.
     pub(super) corroborated: Speed,
+    /// Whether several address groups have been measured.
+    pub(super) is_corroborated: bool,
 }
 
 impl Default for Peers {
@@ -287,6 +289,7 @@ impl Default for Peers {
             typical: Speed::INITIAL,
             fast: Speed::INITIAL,
             corroborated: Speed::INITIAL,
+            is_corroborated: false,
         }
     }
 }
@@ -394,7 +397,7 @@ impl Peers {
         self.typical = compute_quantile(estimates.clone(), 0.5, self.typical);
         self.fast = compute_quantile(estimates, 0.25, self.fast);
         let mut groups = SmallVec::<[ClientGroup; MIN_MEASURED_GROUP_COUNT]>::new();
-        let is_corroborated =
+        self.is_corroborated =
             self.connected.values().filter(|peer| peer.estimate.has_service_sample()).any(|peer| {
                 if !groups.contains(&peer.group) {
                     groups.push(peer.group);
@@ -402,7 +405,7 @@ impl Peers {
                 groups.len() == MIN_MEASURED_GROUP_COUNT
             });
         self.corroborated = self.typical;
-        if !is_corroborated {
+        if !self.is_corroborated {
             self.corroborated.seconds_per_byte =
                 self.typical.seconds_per_byte.min(Speed::INITIAL.seconds_per_byte);
         }

@@ -61,8 +61,8 @@ pub(crate) struct Requests {
     /// The time for which the local link delayed a response at the last check.
     queueing_s: f64,
     next_probe_at: Duration,
-    /// When `pending` was last empty.
-    busy_since: Duration,
+    /// Since when `pending` has had a request that was not cancelled at the last check.
+    busy_since: Option<Duration>,
     next_id: u64,
     droplet_bytes: u64,
     /// The longest latency at which a request counts in full.
@@ -80,7 +80,7 @@ impl Requests {
         Self {
             window: LinkWindow::new(now, droplet_bytes, limits.download_bytes_per_s),
             link_state: LinkState::default(),
-            busy_since: now,
+            busy_since: None,
             droplet_bytes,
             max_counted_s: f64::INFINITY,
             pending: BTreeMap::new(),
@@ -102,9 +102,15 @@ impl Requests {
         self.pending.is_empty()
     }
 
-    /// Since when requests have been pending without interruption.
+    /// Since when responses have been awaited without interruption. A stalled peer leaves a cancelled request pending
+    /// until its connection times out, which needs no ticks.
     pub(crate) fn get_busy_since(&self) -> Option<Duration> {
-        (!self.is_empty()).then_some(self.busy_since)
+        self.busy_since
+    }
+
+    /// The time of one droplet from a peer at the first quartile, or 0 before several address groups are measured.
+    pub(crate) fn get_fast_latency_s(&self, peers: &Peers) -> f64 {
+        if peers.is_corroborated { peers.fast.get_latency_s(self.droplet_bytes) } else { 0.0 }
     }
 
     pub(crate) fn get(&self, id: RequestId) -> Option<&PendingRequest> {
@@ -175,9 +181,7 @@ impl Requests {
         let id = RequestId::new(self.next_id, priority == Priority::Background);
         let now_s = now.as_secs_f64();
         self.next_id += 1;
-        if self.is_empty() {
-            self.busy_since = now;
-        }
+        self.busy_since.get_or_insert(now);
         let peer = peers.get_mut(connection).expect("requests go to connected peers");
         if peer.outstanding_count == 0 {
             peer.service_start_s = now_s + peer.speed.round_trip_s;
@@ -369,6 +373,7 @@ impl Requests {
         self.pending.get(&id).filter(|pending| pending.connection == connection)?;
         let (peer, pending) = (peers.get_mut(connection)?, self.pending.remove(&id)?);
         self.claim_keys.remove(&pending.get_key());
+        self.busy_since.take_if(|_| self.pending.is_empty());
         self.polls.schedule_poll(pending.requester);
         self.load_bytes -= pending.load_bytes;
         self.unstarted_bytes -= if pending.has_started() { 0 } else { pending.byte_count };
@@ -453,6 +458,7 @@ impl Requests {
             peers.probe_idle_peer(now);
         }
         let live_requests = self.pending.values().filter(|pending| !pending.is_cancelled);
+        self.busy_since.take_if(|_| live_requests.clone().next().is_none());
         self.requested_bytes = live_requests.map(|pending| pending.byte_count).sum();
         self.window.update(LinkSample {
             time_s: now_s,

@@ -76,7 +76,21 @@ impl Protocol {
                 self.handle_control(connection, control)
             }
             Event::Received { connection, message: Message::Data { id, payload } } => {
-                self.handle_data(connection, id, payload)
+                let is_droplet =
+                    fetcher.requests.get(id).is_some_and(|pending| pending.requester == Requester::Rebuild);
+                self.handle_data(connection, id, payload);
+                if is_droplet {
+                    return self.schedule.request_droplets();
+                }
+            }
+            // Only the last droplet of an epoch, or a false one, concerns another component.
+            Event::Outcome(outcome @ Outcome::Decoded { epoch, .. }) => {
+                self.schedule.request_review();
+                self.handle_outcome(outcome);
+                if !self.rebuild.is_complete(epoch) {
+                    self.schedule.request_droplets();
+                    return self.apply_peer_changes();
+                }
             }
             Event::SendProgress { connection, id, sent_bytes } => {
                 return self.serving.handle_send_progress(now.monotonic, (connection, id), sent_bytes);

@@ -173,9 +173,8 @@ impl Protocol {
                 peers.iter().map(|(connection, peer)| (connection, &peer.info, peer.announcement.load));
             self.serving.poll(now.monotonic, peers, actions);
         }
-        if actions.is_empty() && self.is_pass_due(now.monotonic) {
-            self.node.now = now;
-            self.run_pass();
+        if actions.is_empty() {
+            self.run_due_work(now);
         }
         let mut action = self.actions.pop();
         if let Some(Action::Run(Job::Serve { connection, is_client_leaving, .. })) = &mut action {

@@ -6,6 +6,10 @@ use std::time::Duration;
 /// new block is due sooner than the upper one.
 const MIN_TICK_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_TICK_INTERVAL: Duration = Duration::from_millis(100);
+/// Where even the fast peers need longer for a droplet, it is this fraction of their latency, up to a bound. A tick
+/// plans every open epoch again, and sooner ones would find the same requests under way.
+const TICK_LATENCY_FRACTION: f64 = 0.25;
+const MAX_SLOW_TICK_INTERVAL: Duration = Duration::from_millis(400);
 /// A check visits every peer, so each adds this to the least interval. That bounds the checks' share of the CPU.
 const TICK_INTERVAL_PER_PEER: Duration = Duration::from_micros(25);
 const MAX_IDLE_REVIEW_INTERVAL: Duration = Duration::from_secs(10);
@@ -42,6 +46,7 @@ impl Timing {
     pub(crate) fn get_tick_interval(
         activity: Activity,
         round_trip_s: f64,
+        droplet_latency_s: f64,
         peer_count: usize,
     ) -> Option<Duration> {
         match activity {
@@ -49,7 +54,11 @@ impl Timing {
             Activity::Fetching => Some(MAX_TICK_INTERVAL),
             Activity::FetchingHistory => Some(
                 (Duration::from_secs_f64(round_trip_s / 2.0).max(TICK_INTERVAL_PER_PEER * peer_count as u32))
-                    .clamp(MIN_TICK_INTERVAL, MAX_TICK_INTERVAL),
+                    .clamp(MIN_TICK_INTERVAL, MAX_TICK_INTERVAL)
+                    .max(
+                        Duration::from_secs_f64(TICK_LATENCY_FRACTION * droplet_latency_s)
+                            .min(MAX_SLOW_TICK_INTERVAL),
+                    ),
             ),
         }
     }

@@ -13,6 +13,7 @@ use crate::protocol::Protocol;
 use crate::protocol::demand::PeerNeed;
 use crate::state::forks;
 use crate::state::timing::{Activity, Timing};
+use crate::wire::ids::Now;
 use crate::wire::message::Load;
 
 const SETTLE_TIME: Duration = Duration::from_millis(1500);
@@ -31,6 +32,8 @@ pub struct WorkCounts {
 #[derive(Debug)]
 pub(in crate::protocol) struct Schedule {
     is_pass_due: bool,
+    /// Whether a droplet has arrived or was decoded since the rebuild was last polled.
+    are_droplets_due: bool,
     /// Whether the chain, the inventory or a stream has changed since the last review.
     are_needs_outdated: bool,
     /// Whether another input has changed since then.
@@ -57,6 +60,7 @@ impl Schedule {
     pub(in crate::protocol) fn new(now: Duration) -> Self {
         Self {
             is_pass_due: true,
+            are_droplets_due: false,
             are_needs_outdated: true,
             has_new_input: true,
             settled_at: now,
@@ -70,6 +74,11 @@ impl Schedule {
 
     pub(in crate::protocol) fn request_pass(&mut self) {
         self.is_pass_due = true;
+    }
+
+    /// Lets the rebuild request further droplets, without a pass over the other components.
+    pub(in crate::protocol) fn request_droplets(&mut self) {
+        self.are_droplets_due = true;
     }
 
     /// Runs a review at once, since local state has changed.
@@ -89,8 +98,15 @@ impl Protocol {
         self.schedule.counts
     }
 
-    pub(in crate::protocol) fn is_pass_due(&self, now: Duration) -> bool {
-        self.schedule.is_pass_due || now >= self.get_next_pass()
+    pub(in crate::protocol) fn run_due_work(&mut self, now: Now) {
+        let are_droplets_due = std::mem::take(&mut self.schedule.are_droplets_due);
+        if self.schedule.is_pass_due || now.monotonic >= self.get_next_pass() {
+            self.node.now = now;
+            self.run_pass();
+        } else if are_droplets_due {
+            self.node.now = now;
+            self.poll_rebuild(false);
+        }
     }
 
     /// The earliest timeout of all components except the server.
@@ -100,10 +116,11 @@ impl Protocol {
     }
 
     fn get_activity(&self) -> Activity {
-        let is_auditing = self.coverage.is_running() && !self.fetcher.requests.is_empty();
+        let is_fetching = self.fetcher.requests.get_busy_since().is_some();
+        let is_auditing = is_fetching && self.coverage.is_running();
         if self.rebuild.is_active() || self.reads.is_active || self.is_copying() || is_auditing {
             Activity::FetchingHistory
-        } else if !self.fetcher.requests.is_empty() {
+        } else if is_fetching {
             Activity::Fetching
         } else {
             Activity::Waiting
@@ -117,7 +134,9 @@ impl Protocol {
     /// Returns `None` while the node fetches nothing. A request that ends within one interval causes no tick.
     fn get_next_tick(&self, activity: Activity) -> Option<Duration> {
         let peers = &self.fetcher.peers;
-        let interval = Timing::get_tick_interval(activity, peers.typical.round_trip_s, peers.get_count())?;
+        let latency_s = self.fetcher.requests.get_fast_latency_s(peers);
+        let interval =
+            Timing::get_tick_interval(activity, peers.typical.round_trip_s, latency_s, peers.get_count())?;
         let requested_at = self.fetcher.requests.get_busy_since().filter(|_| activity == Activity::Fetching);
         Some(self.schedule.ticked_at.max(requested_at.unwrap_or_default()) + interval)
     }
