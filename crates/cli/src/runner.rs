@@ -37,7 +37,10 @@ impl NodeRunner {
     pub(crate) fn run_until<T>(self, task: impl AsyncFnOnce(NodeHandle) -> Result<T>) -> Result<Option<T>> {
         #[cfg(target_env = "gnu")]
         limit_allocator_arenas(self.config.memory_limit_bytes);
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .on_thread_park(cistern_node::moderate_wake_ups)
+            .enable_all()
+            .build()?;
         let result = runtime.block_on(self.supervise_node(task));
         // A DNS lookup or the opening of a FIFO may still block a pool thread.
         runtime.shutdown_background();

@@ -25,6 +25,7 @@ use crate::seeds::resolve_seeds;
 use crate::stream_request::{MAX_READ_COUNT, StreamError, StreamRequest, check_readable};
 use crate::transport::Transport;
 use crate::upload_meter::UploadMeter;
+use crate::wake_moderation::set_wake_interval;
 
 /// Unused pool memory is released after an interval in which the sockets carried few bytes. At that rate the
 /// page faults of reusing it cost under 0.1% of a core.
@@ -123,6 +124,7 @@ impl Driver {
                 break result;
             }
             self.set_timer(timer.as_mut());
+            set_wake_interval(self.node.protocol.get_wake_interval(), self.count_traffic_bytes());
             if self.now.monotonic >= *busy_since.get_or_insert(self.now.monotonic) + MAX_BUSY_TIME {
                 busy_since = None;
                 yield_now().await;
@@ -134,6 +136,7 @@ impl Driver {
             })
             .await;
         };
+        set_wake_interval(Duration::ZERO, 0);
         if let Some(job) = self.node.protocol.take_unsaved_address_book() {
             self.node.executor.run_job(job);
         }
@@ -445,13 +448,17 @@ impl Driver {
         }
     }
 
+    fn count_traffic_bytes(&self) -> u64 {
+        let counters = self.node.transport.get_counters();
+        counters.get_downloaded_bytes() + counters.get_uploaded_bytes()
+    }
+
     fn release_idle_memory(&mut self) {
         self.node.pool.set_reserved_bytes(self.node.protocol.get_unstarted_response_bytes());
         if self.now.monotonic < self.next_idle_check {
             return;
         }
-        let counters = self.node.transport.get_counters();
-        let traffic_bytes = counters.get_downloaded_bytes() + counters.get_uploaded_bytes();
+        let traffic_bytes = self.count_traffic_bytes();
         if traffic_bytes - self.traffic_bytes_at_idle_check <= MAX_IDLE_TRAFFIC_BYTES {
             self.node.pool.release_idle();
         }

@@ -77,6 +77,7 @@ mod signing;
 mod stream_request;
 mod transport;
 mod upload_meter;
+mod wake_moderation;
 mod worker;
 
 pub use cistern_protocol::{DrainStatus, Role};
@@ -96,6 +97,7 @@ pub use node::Node;
 pub use output_config::{OutputConfig, OutputError, OutputTarget};
 pub use signing::ManifestSigner;
 pub use stream_request::StreamError;
+pub use wake_moderation::moderate_wake_ups;
 
 /// The release of this library.
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");

@@ -33,6 +33,14 @@ impl EchoRate {
         if waiting_count == 0 { 1 } else { divisor.clamp(1, MAX_DIVISOR) as u32 }
     }
 
+    /// The time for these responses at the recent rate, by Little's law. It is 0 while echoes are not reduced.
+    pub(super) fn estimate_wait_s(&self, waiting_count: usize, response_count: usize) -> f64 {
+        if self.get_divisor(waiting_count, response_count) == 1 {
+            return 0.0;
+        }
+        (waiting_count + response_count) as f64 * PERIOD.as_secs_f64() / self.previous_period_count as f64
+    }
+
     /// Counts a bulk response that its socket has taken, and returns whether an echo follows it.
     pub(super) fn record_response(&mut self, now: Duration, divisor: u32) -> bool {
         if now >= self.period_end {

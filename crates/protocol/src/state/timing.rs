@@ -12,6 +12,11 @@ const TICK_LATENCY_FRACTION: f64 = 0.25;
 const MAX_SLOW_TICK_INTERVAL: Duration = Duration::from_millis(400);
 /// A check visits every peer, so each adds this to the least interval. That bounds the checks' share of the CPU.
 const TICK_INTERVAL_PER_PEER: Duration = Duration::from_micros(25);
+/// Events are collected for this fraction of a request's latency. A shorter interval would merge few wake-ups, and a
+/// longer one would look like a queue to the peers whose echoes this node answers.
+const WAKE_LATENCY_FRACTION: f64 = 0.03;
+const MIN_WAKE_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_WAKE_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_IDLE_REVIEW_INTERVAL: Duration = Duration::from_secs(10);
 /// The block intervals between two reports of the clock to a peer that gets no other announcement.
 const REPORT_INTERVAL_BLOCKS: u32 = 8;
@@ -61,6 +66,12 @@ impl Timing {
                     ),
             ),
         }
+    }
+
+    /// The time for which events may be collected, while a request for history takes `latency_s`.
+    pub(crate) fn get_wake_interval(latency_s: f64) -> Duration {
+        let interval = Duration::from_secs_f64(WAKE_LATENCY_FRACTION * latency_s);
+        if interval < MIN_WAKE_INTERVAL { Duration::ZERO } else { interval.min(MAX_WAKE_INTERVAL) }
     }
 
     /// The longest time between two reviews. Each block causes one, so an idle node's timer fires only if that is late.

@@ -98,6 +98,17 @@ impl Protocol {
         self.schedule.counts
     }
 
+    /// For how long the driver may collect events before it passes them on. It is zero unless requests for history, this
+    /// node's or its clients', wait many times as long.
+    pub fn get_wake_interval(&self) -> Duration {
+        let latency_s = if self.rebuild.is_active() {
+            self.fetcher.requests.get_fast_latency_s(&self.fetcher.peers)
+        } else {
+            0.0
+        };
+        Timing::get_wake_interval(latency_s.max(self.serving.estimate_wait_s()))
+    }
+
     pub(in crate::protocol) fn run_due_work(&mut self, now: Now) {
         let are_droplets_due = std::mem::take(&mut self.schedule.are_droplets_due);
         if self.schedule.is_pass_due || now.monotonic >= self.get_next_pass() {
