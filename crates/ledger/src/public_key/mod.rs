@@ -4,6 +4,12 @@
 //! replace the 253 doublings. Batch verification would be as fast, but accepts signatures that released nodes refuse.
 //! `journal/signatures.md` has the measurements.
 
+#[cfg(target_arch = "x86_64")]
+mod field;
+#[cfg(target_arch = "x86_64")]
+#[expect(unsafe_code, reason = "calls functions that need AVX-512 IFMA")]
+mod lanes;
+
 use std::hint::black_box;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{LazyLock, OnceLock};
@@ -71,6 +77,25 @@ fn iter_digits(scalar: &Scalar, bit_count: usize) -> impl Iterator<Item = i16> +
     })
 }
 
+/// The multiples of a key, in the form that is fastest on this CPU.
+#[derive(Debug)]
+enum KeyTable {
+    Points(Table<8>),
+    #[cfg(target_arch = "x86_64")]
+    Lanes(lanes::LaneTable),
+}
+
+impl KeyTable {
+    fn new(point: EdwardsPoint) -> Self {
+        let table = Table::new(point);
+        #[cfg(target_arch = "x86_64")]
+        if let Some(table) = lanes::LaneTable::new(&table) {
+            return Self::Lanes(table);
+        }
+        Self::Points(table)
+    }
+}
+
 /// A key that is not of small order.
 #[derive(Debug)]
 pub(crate) struct PublicKey {
@@ -78,7 +103,7 @@ pub(crate) struct PublicKey {
     /// `−A`.
     negated_point: EdwardsPoint,
     use_count: AtomicUsize,
-    table: OnceLock<Option<Table<8>>>,
+    table: OnceLock<Option<KeyTable>>,
 }
 
 impl Drop for PublicKey {
@@ -105,25 +130,30 @@ impl PublicKey {
         &self.bytes
     }
 
-    fn get_table(&self) -> Option<&Table<8>> {
+    fn get_table(&self) -> Option<&KeyTable> {
         if self.table.get().is_none() && self.use_count.fetch_add(1, Ordering::Relaxed) < USES_BEFORE_TABLE {
             return None;
         }
         let reserve_table = |count| (count < MAX_TABLE_COUNT).then_some(count + 1);
         let build_table = || {
             let reservation = TABLE_COUNT.fetch_update(Ordering::Relaxed, Ordering::Relaxed, reserve_table);
-            reservation.ok().map(|_| Table::new(self.negated_point))
+            reservation.ok().map(|_| KeyTable::new(self.negated_point))
         };
         self.table.get_or_init(build_table).as_ref()
     }
 
-    /// Returns the `R` with which `signature` would be valid, or `None` if its `s` is not reduced.
-    fn compute_commitment(&self, message: &[u8], signature: &[u8; 64]) -> Option<EdwardsPoint> {
+    /// Returns `k` and `s` of `signature`, or `None` if `s` is not reduced.
+    fn compute_scalars(&self, message: &[u8], signature: &[u8; 64]) -> Option<(Scalar, Scalar)> {
         let s = Scalar::from_canonical_bytes(*signature.last_chunk()?).into_option()?;
         let hash =
             Sha512::new().chain_update(&signature[..32]).chain_update(self.bytes).chain_update(message);
-        let k = Scalar::from_bytes_mod_order_wide(&hash.finalize().into());
-        let Some(table) = self.get_table() else {
+        Some((Scalar::from_bytes_mod_order_wide(&hash.finalize().into()), s))
+    }
+
+    /// Returns the `R` with which `signature` would be valid, or `None` if its `s` is not reduced.
+    fn compute_commitment(&self, message: &[u8], signature: &[u8; 64]) -> Option<EdwardsPoint> {
+        let (k, s) = self.compute_scalars(message, signature)?;
+        let Some(KeyTable::Points(table)) = self.get_table() else {
             return Some(EdwardsPoint::vartime_double_scalar_mul_basepoint(&k, &self.negated_point, &s));
         };
         // The high and the low 4 bits of each byte share a row.
@@ -136,18 +166,44 @@ impl PublicKey {
     }
 }
 
+/// Returns the indices of the `signatures` that remain to be verified, after those that lane tables show to be valid. So
+/// only `curve25519-dalek`'s arithmetic ever refuses a signature.
+#[cfg(target_arch = "x86_64")]
+fn list_pending_indices(message: &[u8], signatures: &[(&PublicKey, &[u8; 64])]) -> Vec<usize> {
+    let (mut indices, mut operands, mut is_valid) = (Vec::new(), Vec::new(), vec![false; signatures.len()]);
+    for (index, (key, signature)) in signatures.iter().enumerate() {
+        if let Some(Some(KeyTable::Lanes(table))) = key.table.get()
+            && let Some((k, s)) = key.compute_scalars(message, signature)
+        {
+            indices.push(index);
+            operands.push((table, k, s));
+        }
+    }
+    for (index, commitment) in indices.into_iter().zip(lanes::compute_commitments(&operands)) {
+        is_valid[index] = commitment == signatures[index].1[..32];
+    }
+    (0..signatures.len()).filter(|&index| !is_valid[index]).collect()
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn list_pending_indices(_message: &[u8], signatures: &[(&PublicKey, &[u8; 64])]) -> Vec<usize> {
+    (0..signatures.len()).collect()
+}
+
 /// Returns the index of the first of `signatures` that is not its key's signature of `message`.
 pub(crate) fn find_invalid_signature(
     message: &[u8],
     signatures: &[(&PublicKey, &[u8; 64])],
 ) -> Option<usize> {
-    let points = Vec::from_iter(
-        signatures.iter().map_while(|(key, signature)| key.compute_commitment(message, signature)),
-    );
+    let indices = list_pending_indices(message, signatures);
+    let compute_point = |&index: &usize| signatures[index].0.compute_commitment(message, signatures[index].1);
     // One field inversion serves all points.
-    let encodings = EdwardsPoint::compress_batch_alloc(&points);
-    (0..signatures.len())
-        .find(|&index| encodings.get(index).is_none_or(|encoding| encoding.0 != signatures[index].1[..32]))
+    let encodings =
+        EdwardsPoint::compress_batch_alloc(&Vec::from_iter(indices.iter().map_while(compute_point)));
+    let mut encodings = encodings.iter();
+    indices
+        .into_iter()
+        .find(|&index| encodings.next().is_none_or(|encoding| encoding.0 != signatures[index].1[..32]))
 }
 
 #[cfg(test)]
@@ -163,10 +219,15 @@ mod tests {
     proptest! {
         /// A key or an `R` with a torsion component is where the cofactored equation of a batch has another verdict.
         #[test]
-        fn verdicts_are_those_of_ed25519_dalek(secrets: [[u8; 32]; 2], key_torsion in 0..8usize, flipped_bit in 0..512usize) {
+        fn verdicts_are_those_of_ed25519_dalek(secrets: [[u8; 32]; 2], has_point_table: bool, key_torsion in 0..8usize, flipped_bit in 0..512usize) {
             let [secret, nonce] = secrets.map(Scalar::from_bytes_mod_order);
             let key_bytes = (EdwardsPoint::mul_base(&secret) + EIGHT_TORSION[key_torsion]).compress().0;
             let (expected_key, key) = (VerifyingKey::from_bytes(&key_bytes).unwrap(), PublicKey::parse(&key_bytes).unwrap());
+            // Otherwise a CPU with AVX-512 IFMA would not test the other CPUs' tables.
+            if has_point_table {
+                TABLE_COUNT.fetch_add(1, Ordering::Relaxed);
+                key.table.set(Some(KeyTable::Points(Table::new(key.negated_point)))).unwrap();
+            }
             let sign_message = |torsion: EdwardsPoint| {
                 let commitment = (EdwardsPoint::mul_base(&nonce) + torsion).compress().0;
                 let hash = Sha512::digest([&commitment, &key_bytes, MESSAGE].concat());
