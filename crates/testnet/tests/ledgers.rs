@@ -308,12 +308,18 @@ impl Network {
 
     /// A joiner copies the slice of node 2, whose manifests a new archive node signs.
     fn check_slice_join(&mut self) {
+        let address = wait_for_log(self.workspace.path(), 1, &mut self.nodes[0], "api=");
+        let header_height =
+            fetch_json(&format!("http://{address}/v1/status"))["header_height"].as_u64().unwrap();
         self.start_node("--archive chain.blocks --manifest-key manifest.key");
         let (index, api) = self.start_node("--join slice --slice-id 2");
         let (directory, deadline) = (self.workspace.path(), Instant::now() + Duration::from_secs(120));
         let status = loop {
             let status = fetch_json(&format!("{api}/v1/status"));
-            if status["sealed_epochs"] != 0 && status["slice_epochs"] == status["sealed_epochs"] {
+            if status["header_height"] == header_height
+                && status["slice_epoch_count"] == status["sealed_epoch_count"]
+                && status["is_slice_provisional"] == false
+            {
                 break status;
             }
             assert!(Instant::now() < deadline, "{status}\n{}", read_log(directory, index));
