@@ -118,7 +118,9 @@ workspace already has. Under that rule a batch has the verdict of single checks.
 - `tendermint-rpc` 0.41's `HttpClient` parsed equal blocks, commits, headers and validators from the node and from the recording, and
   the node's `status`. That was a separate program, since its dependencies would lengthen every build.
 - Blocks of Osmosis, Cronos and Crypto.org, one with evidence, encode to their own hashes and roots, and back to the same JSON.
-- `cometbft_epoch_is_rebuilt_from_liars`, with one epoch, 195 processes and a third lying, has not passed yet, and its 2 GB form has not
-  run. In the first run the output was exact and no honest peer was banned, but no liar was asked for headers, because the newcomer's
-  seed was honest. In the second it started at a liar, banned two for false lengths and delivered every block, but the test awaited
-  another reason for that ban. The third failed too, and its message was not kept. All ran on two saturated cores.
+- `cometbft_chain_of_2_gb_is_rebuilt_from_liars`, with 195 processes of which a third lie: the output was exact after 69 s on an overloaded
+  machine, with 33 liars banned, no honest ban on any node, and 648 MB of memory. A node with only its slice then returned a block by RPC.
+- The one-epoch form first failed three times. Its first step wanted a newcomer to meet a false length, but started it beside a whole
+  network, in which an honest peer could supply the headers first, or the liar a later batch. The liar is now its only peer.
+- `scenarios/handovers.toml` without a manifest key, or `fat-pipe.toml` with 150 validators, starts each stored node with all certificates
+  raw. They exceed the cap until the nodes have verified and coded them, 7 CPU s each, which starves a network on one machine.

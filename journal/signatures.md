@@ -27,10 +27,26 @@ The first version of the tables gained nothing in a whole import: 5.3 to 9.9 CPU
 that additions would decide was wrong. The tables of 101 keys take 4 MB, and each addition waited for its own cache miss.
 
 With the chosen code, a dev build of `cistern` took 3.1 to 3.2 CPU ms a certificate in an import and 3.7 to 4.0 in a rebuild, on
-two loaded cores. The release build of 0.2.0 took 3.8 to 4.1 and 4.7 to 5.0. Whole commands of a release build are not measured yet.
+two loaded cores. The release build of 0.2.0 took 3.8 to 4.1 and 4.7 to 5.0.
 
 A key gets its table after 16 signatures, and a process has at most 192, which is 8 MB with that of the base point. What remains is the
 additions. Affine table entries would save 2 of their 9 field multiplications, but the library does not export them.
+
+## Eight signatures at once
+
+A release build on 32 cores still took 4.2 to 4.6 CPU ms a certificate in whole commands. The guesses were a second verification and
+spinning threads. A profile of an import showed neither: 51% field multiplication, 10% other point arithmetic, 19% cache misses on the
+tables, and 8% coding and hashing certificate shards. The microbenchmark had reported its least times; busy neighbors slow the multiplier.
+
+| Option | Result |
+| --- | --- |
+| Affine entries on `fiat-crypto`'s field (computed) | About 1.35 times faster |
+| One batch for 256 certificates, and 128 random subset sums to exclude torsion (computed) | About 49 additions a signature for 100, but only with 25,000 signatures in one batch, and with a new trait method |
+| **Affine entries, and one signature in each lane of AVX-512 IFMA** | 0.32 ms least and 0.57 ms median, on an overloaded core |
+
+The library exports neither coordinates nor vector additions, so the field and the addition are ours. They can only accept: a signature
+that the lanes do not confirm is verified again by the library, so a defect cannot ban an honest peer. A property test compares the
+points with the library's, with torsion too. Other CPUs keep the scalar tables, and so do not reach 2 ms on a busy machine.
 
 ## Threads
 

@@ -17,6 +17,8 @@ const MIN_SHARD_BYTES: u64 = 384;
 pub const MIN_MEAN_BLOCK_BYTES: u64 = 16_000;
 /// [`fit_coding`] considers no more symbols. A network with these needs about 820 nodes before it prunes.
 pub const MAX_FITTED_SYMBOL_COUNT: u16 = 4096;
+/// The most bytes of a stored header for which [`MIN_MEAN_BLOCK_BYTES`] holds.
+const MAX_SMALL_HEADER_BYTES: u64 = 48;
 /// The index, the checksums and the droplet hashes of a small slice file.
 const SLICE_INDEX_BYTES: u64 = 600;
 /// An epoch of more blocks is not packed on trial. The bound on its symbol size is tight enough.
@@ -106,6 +108,15 @@ pub struct StorageCapError {
     pub percent: f64,
     /// The next larger epoch size that keeps the cap, if there is one.
     pub min_epoch_mib: Option<u64>,
+}
+
+/// Returns the block size for which any network should keep the storage cap. With large headers no small size is promised,
+/// and the store reports a chain whose blocks are too small.
+pub fn get_promised_block_bytes(genesis: &Genesis) -> u64 {
+    match genesis.ledger.estimate_stored_header_bytes() {
+        ..=MAX_SMALL_HEADER_BYTES => MIN_MEAN_BLOCK_BYTES,
+        _ => genesis.ledger.get_max_block_bytes(),
+    }
 }
 
 /// Checks the storage cap, with headers, for a chain whose blocks have `block_bytes`. [`validate_coding`] counts only

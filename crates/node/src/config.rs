@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use cistern_code::{BufferPool, MIN_MEAN_BLOCK_BYTES, SliceId, check_storage_cap, validate_coding};
+use cistern_code::{BufferPool, SliceId, check_storage_cap, get_promised_block_bytes, validate_coding};
 use cistern_ledger::Genesis;
 use cistern_protocol::coverage::CoverageConfig;
 pub use cistern_protocol::memory::{DEFAULT_MEMORY_LIMIT_BYTES, MIN_MEMORY_LIMIT_BYTES};
@@ -151,7 +151,7 @@ impl NodeConfig {
 
     pub(crate) fn validate(&self) -> Result<(), NodeError> {
         validate_coding(&self.genesis)?;
-        if let Err(error) = check_storage_cap(&self.genesis, MIN_MEAN_BLOCK_BYTES) {
+        if let Err(error) = check_storage_cap(&self.genesis, get_promised_block_bytes(&self.genesis)) {
             tracing::warn!("{error}");
         }
         let slice_count = self.genesis.coding.slice_count;

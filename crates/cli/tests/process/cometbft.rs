@@ -206,6 +206,7 @@ fn second_node_returns_the_fed_chain_under_its_own_heights() {
     );
     assert_eq!(responses[4]["error"]["code"], -32601);
 
+    assert!(!second.read_log().contains("more than the cap"));
     let status = second.get_status();
     assert_eq!(
         (&status["first_height"], status["validators"].as_array().unwrap().len()),

@@ -2,7 +2,7 @@
 //!
 //! Both compute `[s]B − [k]A` exactly, and compare its encoding with `R`. Tables of the multiples of `B` and of each `A`
 //! replace the 253 doublings. Batch verification would be as fast, but accepts signatures that released nodes refuse.
-//! `journal/signatures.md` has the measurements.
+//! With AVX-512 IFMA, eight signatures share each instruction. `journal/signatures.md` has the measurements.
 
 #[cfg(target_arch = "x86_64")]
 mod field;
