@@ -19,6 +19,7 @@ A holder renews until its load is `Serving`, so its joiners grow with its uplink
 | An attempt that connects is refunded. | The budget protects third parties, and such a peer has consented. |
 | A joiner's matches are outside the budget of 128. | Lying introducers would spend it in seconds. Each still has its backoff, each subnet gets one attempt in 10 minutes, and a liar can direct as many dials by records. |
 | A holder ignores the backoff while its dialed peers are loaded. | False requests fail at honest introducers too, and would have raised every backoff to 512 s before a stampede. A third of peers cannot feign the load, and the budget still applies. |
+| A peer that has exchanged data may be attempted again. | At first only the peers of a slice copy could. A holder that had trimmed an idle joiner was then lost to it for 10 minutes. |
 
 ## Results
 
@@ -67,8 +68,15 @@ Its first version had no sealed epoch, and reached 15: a node that lacks only th
 A follower's 64 sockets are its outbound target, 4 for dials, and introduced peers and attempts. Clients displace other introduced peers
 down to 12. The dials of reads and searches are outside that bound, and so are those of an audit or a draw of clocks.
 
-The rebuild of `connection-limit.toml` takes 24 s with 457 connections, and 52 s with the 73 that `--max-connections 128` leaves it: it
-replaces only four peers in each second of a stall.
+| Lone joiner, simulated, one run each | Connections | Time |
+| --- | --- | --- |
+| 600 MB from raw windows at 200 Mbit/s, with the 400 outbound connections of a peel | 251, which is every node | 26 s |
+| The same from 48 on, and three for each sender | 106 | 27 s |
+| Those two at 1 Gbit/s | 251 and 246 | 8 and 9 s |
+| The rebuild of `connection-limit.toml` | 457 | 24 s |
+| With `--max-connections 128`, replacing one peer in 24 each second of a stall | 73 | 52 s |
+| Replacing idle peers first | 73 | 62 s |
+| Also as many each second as without the limit | 73 | 35 s |
 
 A peel keeps its floor of 400, since the low degrees need about 125 honest slices. Four slice joiners with that flag, among 2,100 nodes of
 which a third lie, took a median of 19 s and at most 61. Four without it took 28 and 45 s: the holders of the drawn id decide.

@@ -283,7 +283,9 @@ impl Peering {
     ) -> bool {
         let Some(connection) = self.connections.remove(id) else { return false };
         let PeerInfo { key, address, is_outbound, .. } = connection.info;
-        self.introductions.handle_closed(&connection);
+        if !self.bans.contains(key) {
+            self.introductions.handle_closed(&connection);
+        }
         self.dialer.unconfirmed_peers.remove(&id);
         if connection.is_joined {
             self.changes.push_back(PeerChange::Left(id));

@@ -19,6 +19,7 @@ use crate::wire::event::{Action, Actions, OpenMethod};
 use crate::wire::ids::{ConnectionId, PeerKey};
 use crate::wire::peering_message::{
     HolderRequest, Introduction, IntroductionRequest, PeeringMessage, SLICE_INTRODUCTIONS_CAPABILITY,
+    STANDING_REQUESTS_CAPABILITY,
 };
 
 /// The introduced peers that an undialable node always seeks, since dialable uplinks cannot carry all new blocks.
@@ -107,9 +108,9 @@ impl Introductions {
         count_operations(&mut self.budget, now)
     }
 
-    /// Allows another attempt at the peer of a slice copy. It has exchanged data, so it is no third party.
+    /// Allows another attempt at a peer that has exchanged data, since it is no third party.
     pub(super) fn handle_closed(&mut self, connection: &Connection) {
-        if connection.info.is_introduced && connection.is_copy_peer && connection.useful_sequence > 0 {
+        if connection.info.is_introduced && connection.useful_sequence > 0 {
             self.attempts.remove(&ClientGroup::from_ip(connection.info.address.ip()));
         }
     }
@@ -218,6 +219,13 @@ impl Peering {
                     < MAX_PEERS_PER_INTRODUCER
         }));
         candidates.shuffle(&mut self.random);
+        // Each repetition wakes an introducer. A dialable joiner needs few, since holders find it by its standing requests.
+        let mut is_first = true;
+        candidates.retain(|(_, connection)| {
+            !(is_dialable && self.demand.is_joiner)
+                || connection.capabilities & STANDING_REQUESTS_CAPABILITY == 0
+                || std::mem::take(&mut is_first)
+        });
         for (id, Connection { introductions: state, .. }) in candidates.into_iter().take(request_count) {
             state.unanswered_count = (state.unanswered_count + 1).min(2);
             state.accepts_joiner = true;

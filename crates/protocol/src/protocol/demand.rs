@@ -26,6 +26,8 @@ const CONNECTIONS_PER_REPLACEMENT: usize = 24;
 
 /// The least outbound connections of a rebuild: enough for low degrees with a third of them lying.
 const MIN_REBUILD_OUTBOUND_COUNT: usize = 400;
+/// The same for epochs that peers keep in their raw windows, of which any one has every byte.
+const MIN_WINDOW_OUTBOUND_COUNT: usize = 48;
 /// The least number of undialable holders that a rebuild seeks.
 const MIN_REBUILD_INTRODUCED_COUNT: usize = 64;
 /// A holder that has this many headers past its gapless bodies takes no further joiner.
@@ -52,7 +54,7 @@ pub(crate) enum PeerNeed {
     /// Holders of this epoch's slices, to check that it is saved or to audit it.
     Checking { epoch: u64 },
     /// Holders of this epoch's slices and of later ones, to rebuild them.
-    Rebuilding { epoch: u64, is_stalled: bool, is_peer_limited: bool },
+    Rebuilding { epoch: u64, is_stalled: bool, is_peer_limited: bool, is_from_window: bool },
 }
 
 impl PeerNeed {
@@ -90,8 +92,10 @@ impl PeerDemand {
             self.lagging_until = node.get_time() + LAG_HOLD_TIME;
         }
         self.rebuild_outbound_count = match need {
-            PeerNeed::Rebuilding { epoch, .. } => {
-                count_useful_connections(node, fetcher, epoch).max(self.rebuild_outbound_count)
+            PeerNeed::Rebuilding { epoch, is_from_window, .. } => {
+                let min_count =
+                    if is_from_window { MIN_WINDOW_OUTBOUND_COUNT } else { MIN_REBUILD_OUTBOUND_COUNT };
+                count_useful_connections(node, fetcher, epoch, min_count).max(self.rebuild_outbound_count)
             }
             _ => 0,
         };
@@ -157,8 +161,15 @@ impl PeerDemand {
         let outbound = || fetcher.peers.iter().filter(|(_, peer)| peer.info.is_outbound);
         let useless = outbound()
             .filter_map(|(connection, peer)| Some((connection, find_replacement_reason(peer, need)?)));
-        let mut replaced =
-            Vec::from_iter(useless.take(connected_count.div_ceil(CONNECTIONS_PER_REPLACEMENT)));
+        let mut replaced = Vec::from_iter(useless);
+        let mut peer_count = connected_count;
+        if is_joiner {
+            // A peer that is sending may have the droplet that ends a stall.
+            replaced.sort_by_key(|&(id, _)| fetcher.peers.get(id).is_some_and(|peer| !peer.is_idle()));
+            // A rebuild under a low connection limit must reach as many slices as any other.
+            peer_count = peer_count.max(outbound_count);
+        }
+        replaced.truncate(peer_count.div_ceil(CONNECTIONS_PER_REPLACEMENT));
         // A peer that idles while the peers are the limit is too slow for every deadline.
         if matches!(need, PeerNeed::Rebuilding { is_stalled: false, is_peer_limited: true, .. })
             && replaced.is_empty()
@@ -177,15 +188,20 @@ impl PeerDemand {
 
 /// The link's window admits more senders only while they raise the rate, so the connections follow the senders.
 /// Where joiners fill the servers, a further connection would only take from another joiner.
-fn count_useful_connections(node: &NodeState, fetcher: &Fetcher, first_epoch: u64) -> usize {
+fn count_useful_connections(
+    node: &NodeState,
+    fetcher: &Fetcher,
+    first_epoch: u64,
+    min_count: usize,
+) -> usize {
     let epoch_count = node.local.get_epoch_count().saturating_sub(first_epoch);
     let droplet_count = epoch_count * u64::from(node.config.coding.symbol_count);
     let max_count = MIN_REBUILD_OUTBOUND_COUNT as u64 + droplet_count / DROPLETS_PER_CONNECTION;
     if fetcher.requests.is_link_limited() || fetcher.peers.are_loaded() {
-        return MIN_REBUILD_OUTBOUND_COUNT;
+        return min_count;
     }
     let sender_count = count_senders(node, fetcher, |_| true) as u64;
-    MIN_REBUILD_OUTBOUND_COUNT.max((CONNECTIONS_PER_SENDER * sender_count).min(max_count) as usize)
+    min_count.max((CONNECTIONS_PER_SENDER * sender_count).min(max_count) as usize)
 }
 
 fn count_senders(node: &NodeState, fetcher: &Fetcher, is_counted: impl Fn(&Peer) -> bool) -> usize {

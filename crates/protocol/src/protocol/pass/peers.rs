@@ -36,6 +36,7 @@ impl Protocol {
                 epoch,
                 is_stalled: may_replace_peers && self.rebuild.has_stalled_epoch(),
                 is_peer_limited: may_replace_peers && self.rebuild.is_peer_limited,
+                is_from_window: self.needs.window.epochs.contains(&epoch),
             }
         } else if let Some(epoch) = self.coverage.get_epoch(node).or_else(find_partial_epoch) {
             PeerNeed::Checking { epoch }
