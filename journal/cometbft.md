@@ -120,6 +120,9 @@ workspace already has. Under that rule a batch has the verdict of single checks.
 - Blocks of Osmosis, Cronos and Crypto.org, one with evidence, encode to their own hashes and roots, and back to the same JSON.
 - `cometbft_chain_of_2_gb_is_rebuilt_from_liars`, with 195 processes of which a third lie: the output was exact after 69 s on an overloaded
   machine, with 33 liars banned, no honest ban on any node, and 648 MB of memory. A node with only its slice then returned a block by RPC.
+- With one epoch, a joiner then copied a slice exactly. So did one on the standard ledger with 50 KB blocks and 1,280 symbols, after an
+  exact rebuild from 243 nodes; its directory took 1.44% beside the raw tail. `cometbft_chain_of_50_kb_blocks_fits_the_cap` has not run to
+  its end: its 341 imports took over 8 minutes on an overloaded machine.
 - The one-epoch form first failed three times. Its first step wanted a newcomer to meet a false length, but started it beside a whole
   network, in which an honest peer could supply the headers first, or the liar a later batch. The liar is now its only peer.
 - `scenarios/handovers.toml` without a manifest key, or `fat-pipe.toml` with 150 validators, starts each stored node with all certificates
