@@ -49,8 +49,11 @@ impl Executor {
             }
             Job::StorePiece { source, height, index, payload } => {
                 self.spawn_job(&self.chain_worker, move |context| {
-                    let result =
-                        finish_peer_job(context, pieces::store_piece(context, height, index, payload));
+                    let result = match pieces::store_piece(context, height, index, payload) {
+                        // The store is unchanged until the last piece.
+                        Ok(held_pieces @ 1..) => Ok(held_pieces),
+                        result => finish_peer_job(context, result),
+                    };
                     Outcome::PieceStored { source, height, index, result }
                 })
             }

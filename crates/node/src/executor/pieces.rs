@@ -50,6 +50,16 @@ fn verify_payload(
     context.genesis.ledger.verify_range(header, range, data, proof)
 }
 
+/// The further pieces of a partial body are verified against the header of the previous one.
+fn read_piece_header(context: &Context, height: u64) -> Result<Header, StoreError> {
+    let is_partial = context.pieces.partial_bodies.lock().contains_key(&height);
+    let mut last_header = context.pieces.last_header.lock();
+    if let Some(header) = last_header.as_ref().filter(|header| is_partial && header.height == height) {
+        return Ok(header.clone());
+    }
+    Ok(last_header.insert(context.store.read_headers(height..height + 1)?.remove(0)).clone())
+}
+
 /// Returns the pieces of the body that are now in memory, which are none once it is stored.
 pub(super) fn store_piece(
     context: &Context,
@@ -57,7 +67,7 @@ pub(super) fn store_piece(
     index: u8,
     payload: Buffer,
 ) -> Result<PieceMask, BlockError> {
-    let header = context.store.read_headers(height..height + 1)?.remove(0);
+    let header = read_piece_header(context, height)?;
     let (layout, range) = locate_piece(context, &header, index).expect("the protocol uses the same layout");
     verify_payload(context, &header, range, &payload)?;
     let cache = &context.pieces;
