@@ -19,7 +19,7 @@ Only the chosen design was built. The others were rejected by reasoning.
 
 ## Choice
 
-- One task a connection moves chunks between the socket and the node. A node that stops polling a stream
+- One task for each direction of a connection moves chunks between the socket and the node. A node that stops polling a stream
   therefore never holds the link.
 - Connections take turns through a FIFO mutex. A turn ends when its last byte would have crossed the link.
 - A busy link catches up after a late wake-up, by at most 100 ms; an idle link gets no credit. A log of the last

@@ -15,7 +15,7 @@ const ROUND_DURATION_S: f64 = 0.025;
 /// A round grows beyond its duration instead of dividing into turns below this size.
 const MIN_SHARED_QUANTUM_BYTES: usize = 48 << 10;
 /// A message of one packet takes no turn, as a real link sends it between the packets of other connections.
-const MAX_PACKET_BYTES: usize = 1500;
+pub(super) const MAX_PACKET_BYTES: usize = 1500;
 /// The size of a turn on a fast or unlimited link.
 pub(super) const MAX_QUANTUM_BYTES: usize = 256 << 10;
 /// A link that has no bytes to carry for longer than this is idle, and accumulates no credit.

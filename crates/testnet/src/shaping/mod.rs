@@ -28,11 +28,12 @@ use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::PollSender;
 
+use self::delay_line::DelayLine;
 use self::link::{Link, MAX_QUANTUM_BYTES};
-use self::relay::Relay;
+use self::relay::{Relay, Sender};
 use self::stream::ShapedStream;
 use crate::shared_cache::{MAX_STATE_AGE, SharedCache};
 
@@ -78,7 +79,7 @@ impl Shaper {
         })
     }
 
-    /// Routes `socket` over the link. It spawns a task on the current tokio runtime.
+    /// Routes `socket` over the link. It spawns two tasks on the current tokio runtime.
     pub fn shape_socket(
         self: &Arc<Self>,
         socket: TcpStream,
@@ -95,13 +96,19 @@ impl Shaper {
         writer: impl AsyncWrite + Send + Unpin + 'static,
         remote_ip: IpAddr,
     ) -> Box<dyn ByteStream> {
-        let (inbound_sender, inbound) = mpsc::channel(1);
-        let (outbound, outbound_receiver) = mpsc::channel(1);
-        let relay = Relay { shaper: self.clone(), remote_ip };
-        tokio::spawn(relay.run(reader, writer, inbound_sender, outbound_receiver));
+        let ((outbound, outbound_receiver), (open_guard, on_drop)) = (mpsc::channel(1), oneshot::channel());
+        let relay = Arc::new(Relay {
+            shaper: self.clone(),
+            remote_ip,
+            line: Mutex::new(DelayLine::new(self.round_trip_time)),
+            sender: Mutex::new(Sender { writer: Some(writer), queued_count: 0 }),
+        });
+        tokio::spawn(relay.clone().run_sender(outbound_receiver, on_drop));
         let quantum_bytes = self.uplink.get_quantum_bytes(self.get_rate(self.uplink_mbit));
         Box::new(ShapedStream {
-            inbound,
+            receive_task: tokio::spawn(relay.clone().run_receiver(reader)).abort_handle(),
+            relay,
+            _open_guard: open_guard,
             unread: Bytes::new(),
             outbound: PollSender::new(outbound),
             max_write_bytes: quantum_bytes.clamp(MIN_WRITE_BYTES, MAX_WRITE_BYTES),
@@ -118,12 +125,12 @@ impl Shaper {
     /// Waits while a partition separates the node from `remote_ip`. Neither side sees an error, and the
     /// bytes arrive afterwards, as TCP's retransmissions would.
     async fn wait_until_reachable(&self, remote_ip: IpAddr) {
-        while self
-            .faults
-            .as_ref()
-            .is_some_and(|faults| faults.get_state().is_blocked(self.local_ip, remote_ip))
-        {
+        while self.is_blocked(remote_ip) {
             tokio::time::sleep(MAX_STATE_AGE).await;
         }
+    }
+
+    fn is_blocked(&self, remote_ip: IpAddr) -> bool {
+        self.faults.as_ref().is_some_and(|faults| faults.get_state().is_blocked(self.local_ip, remote_ip))
     }
 }

@@ -1,106 +1,117 @@
-//! The task that moves one connection's bytes between its socket and the node.
+//! The tasks that move one connection's bytes between its socket and the node.
 
 use std::future::poll_fn;
 use std::io;
 use std::net::IpAddr;
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
-use futures_util::{StreamExt, stream};
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::sync::mpsc;
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
-use tokio_util::io::poll_read_buf;
+use tokio_util::io::{poll_read_buf, poll_write_buf};
 
 use super::Shaper;
 use super::delay_line::DelayLine;
+use super::link::MAX_PACKET_BYTES;
 
 /// How long the socket outlives the node's end, to send what the node wrote and to hide the close from a
 /// peer behind a partition.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(30);
 
-pub(super) struct Relay {
+/// What the node's end of a connection shares with the task of each direction.
+pub(super) struct Relay<Writer> {
     pub(super) shaper: Arc<Shaper>,
     pub(super) remote_ip: IpAddr,
+    pub(super) line: Mutex<DelayLine>,
+    pub(super) sender: Mutex<Sender<Writer>>,
 }
 
-impl Relay {
-    /// Runs until both directions have ended.
-    pub(super) async fn run(
-        self,
-        reader: impl AsyncRead + Unpin,
-        writer: impl AsyncWrite + Unpin,
-        inbound: mpsc::Sender<Bytes>,
-        outbound: mpsc::Receiver<Bytes>,
-    ) {
-        // The receiving direction reports a failed socket, after the bytes that arrived before the failure.
-        let send = async { _ = self.send_chunks(outbound, writer).await };
-        let receive = async {
-            tokio::select! {
-                () = self.receive_chunks(reader, &inbound) => {}
-                () = inbound.closed() => {}
-            }
-        };
-        let linger = async {
-            inbound.closed().await;
-            sleep(LINGER_TIMEOUT).await;
-        };
-        tokio::select! {
-            _ = async { tokio::join!(send, receive) } => {}
-            () = linger => {}
+pub(super) struct Sender<Writer> {
+    /// `None` once the sending task has ended.
+    pub(super) writer: Option<Writer>,
+    /// The chunks that the task has yet to write.
+    pub(super) queued_count: usize,
+}
+
+impl<Writer: AsyncWrite + Unpin> Relay<Writer> {
+    /// Writes a message that needs no turn on the uplink without waking the task, and returns the bytes written.
+    pub(super) fn try_send_packet(&self, bytes: &[u8]) -> Option<usize> {
+        let (shaper, Sender { writer, queued_count }) = (&self.shaper, &mut *self.sender.lock());
+        let writer = writer.as_mut().filter(|_| *queued_count == 0 && bytes.len() <= MAX_PACKET_BYTES)?;
+        if shaper.is_blocked(self.remote_ip)
+            || !shaper.uplink.pass_packet(bytes.len(), shaper.get_rate(shaper.uplink_mbit))
+        {
+            return None;
+        }
+        match Pin::new(writer).poll_write(&mut Context::from_waker(Waker::noop()), bytes) {
+            Poll::Ready(Ok(byte_count @ 1..)) => Some(byte_count),
+            _ => None,
         }
     }
 
-    async fn send_chunks(
-        &self,
-        mut outbound: mpsc::Receiver<Bytes>,
-        mut writer: impl AsyncWrite + Unpin,
-    ) -> io::Result<()> {
+    /// Runs until the node's end is closed and all its bytes are sent, or `LINGER_TIMEOUT` after `on_drop`.
+    pub(super) async fn run_sender(
+        self: Arc<Self>,
+        outbound: mpsc::Receiver<Bytes>,
+        on_drop: oneshot::Receiver<()>,
+    ) {
+        let linger = async {
+            _ = on_drop.await;
+            sleep(LINGER_TIMEOUT).await;
+        };
+        // The receiving direction reports a failed socket, after the bytes that arrived before the failure.
+        tokio::select! {
+            biased;
+            _ = self.send_chunks(outbound) => {}
+            () = linger => {}
+        }
+        self.sender.lock().writer = None;
+    }
+
+    async fn send_chunks(&self, mut outbound: mpsc::Receiver<Bytes>) -> io::Result<()> {
         let uplink = &self.shaper.uplink;
         while let Some(mut chunk) = outbound.recv().await {
             let chunk_bytes = chunk.len();
             while !chunk.is_empty() {
                 self.shaper.wait_until_reachable(self.remote_ip).await;
                 let rate = self.shaper.get_rate(self.shaper.uplink_mbit);
-                let quantum = chunk.split_to(chunk.len().min(uplink.get_quantum_bytes(rate)));
+                let mut quantum = chunk.split_to(chunk.len().min(uplink.get_quantum_bytes(rate)));
                 if quantum.len() < chunk_bytes || !uplink.pass_packet(chunk_bytes, rate) {
                     uplink.transmit(quantum.len(), rate).await;
                 }
-                writer.write_all(&quantum).await?;
+                while !quantum.is_empty() {
+                    self.poll_writer(|writer, context| poll_write_buf(writer, context, &mut quantum)).await?;
+                }
             }
+            self.sender.lock().queued_count -= 1;
         }
         self.shaper.wait_until_reachable(self.remote_ip).await;
-        writer.shutdown().await
+        self.poll_writer(Writer::poll_shutdown).await
     }
 
-    async fn receive_chunks(&self, reader: impl AsyncRead + Unpin, inbound: &mpsc::Sender<Bytes>) {
-        // A stream keeps the read in progress, and its turn on the downlink, across iterations of the loop.
-        let mut chunks = pin!(stream::unfold(reader, |mut reader| async {
-            Some((self.read_chunk(&mut reader).await, reader))
-        }));
-        let mut line = DelayLine::new(self.shaper.round_trip_time);
-        let (mut is_reading, mut has_ended) = (false, false);
+    fn poll_writer<T>(
+        &self,
+        mut poll: impl FnMut(Pin<&mut Writer>, &mut Context<'_>) -> Poll<T>,
+    ) -> impl Future<Output = T> {
+        poll_fn(move |context| {
+            poll(Pin::new(self.sender.lock().writer.as_mut().expect("the sending task runs")), context)
+        })
+    }
+
+    /// Runs until the socket has ended.
+    pub(super) async fn run_receiver(self: Arc<Self>, mut reader: impl AsyncRead + Unpin) {
         loop {
-            // A read in progress may hold the downlink, so it continues even if the window has shrunk.
-            is_reading |= !has_ended && line.has_capacity();
-            let due = line.wait_until_due();
-            tokio::select! {
-                biased;
-                permit = async { due.await; inbound.reserve().await } => {
-                    let (Ok(permit), Some(chunk)) = (permit, line.pop_chunk()) else { return };
-                    let is_last = chunk.is_empty();
-                    permit.send(chunk);
-                    if is_last {
-                        return;
-                    }
-                }
-                Some(chunk) = chunks.next(), if is_reading => {
-                    (is_reading, has_ended) = (false, chunk.is_empty());
-                    line.push_chunk(chunk);
-                }
+            poll_fn(|context| self.line.lock().poll_capacity(context)).await;
+            let chunk = self.read_chunk(&mut reader).await;
+            let has_ended = chunk.is_empty();
+            self.line.lock().push_chunk(chunk);
+            if has_ended {
+                return;
             }
         }
     }
