@@ -74,19 +74,39 @@ loaded host; two runs of the first two rows alternated, and the last row ran on 
 | The rate is counted at the limit | 1.14, 1.42, 1.28 | 20.1, 25.4, 24.9 | 22, 21, 36 |
 | **That, and no request while overdrawn** | 1.15, 1.04, 1.04 | 23.2, 19.1, 20.0 | 18, 16, 17 |
 
+## The cost of an event
+
+`measure_event_time` in `tests/protocol/scheduling.rs`; one run of a development build on a loaded host.
+
+| Event | 16 peers | 1,600 peers |
+| --- | --- | --- |
+| An echo | 0.4 µs | 0.3 µs |
+| A message that causes a pass | 0.7 µs | 0.9 µs |
+| A request, up to its refusal | 2.2 µs | 4.5 µs |
+| An announcement with nothing new | 2.0 µs | 7.9 µs |
+| A block, with an announcement from every peer, for each peer | 5.6 µs | 12 µs |
+
+An announcement probably grows because one from a new subnet evicts the oldest of 256 clock votes by a scan. A block's two reviews still visit all peers.
+
+## A follower
+
+24 unshaped processes, 41 blocks of 2 MB at 500 ms, a release build without LTO on a loaded host, start-up included. One run each, with about 15% of noise.
+
+| Design | CPU for each block, ms |
+| --- | --- |
+| 31 pieces | 27.5 |
+| **The header is read, and the store's state published, once for a body instead of for each piece** | 24 |
+| A whole body from a peer that sends it within 60 ms, which a third were | 27 |
+| The same within 500 ms, which 70% were | 20.5 |
+
+The target of 12 ms is missed. Whole bodies (`experiments/whole-bodies.patch`) gain only with a threshold that would slow relay on real links. In the last row,
+system calls on sockets and files take 39%, the protocol 16% and the cipher 4%. The scrub, with its reads, takes 10%. A piece costs four messages and two
+changes of thread. A full address book was not measured.
+
 ## What remains
 
-- `stampede.toml` on 32 cores misses its targets of 40 s and 450 s of the holders' CPU. At 976961b8 it took 75 s and 1,075 s
-  ([performance](../docs/performance.md#a-stampede-on-processes)), against over 106 s and 1,440 to 2,370 s at 0.2.0, and 63 s and 813 s at d449e94. That
-  commit has other changes too, and the announcements that were undone. The cores were 97% busy, and the newcomers took 825 s of them. They download 1.29 times
-  what they lack, against 1.05 in a smaller simulation. The overload may make responses look late; that was not traced.
+- [stampede-cpu](stampede-cpu.md) continues with the stampede, and has the design of fewer echoes that worked.
 - In the simulator, six seeds of `poison.toml` took 19.3 to 20.1 s. Its outliers on processes were not examined.
-- `fetch_among` can repeat a request at the peer that already has it. Only slice copies exclude that peer.
-- A follower took 37 ms for each 2 MB block before, and 31 ms after: 16 to 24 processes, a build at `opt-level = 1`, start-up
-  included, on a loaded host. The protocol is about an eighth of that. The rest is 31 pieces in each direction, each with a request and a
-  change of thread, and three passes of the hash: on arrival, over the whole body, and when a piece is served. Fetching the whole body
-  from a peer that would deliver it within a round trip was not tried.
-- On processes, the runtime and the kernel take about half of a shaped holder's I/O thread, the test network's shaper included.
-  Only fewer messages reduce that.
 - Four paths still ingest headers: peers, POST, import and restoration. They share `verify_batch` or its verifier, `link_headers` and
   `append_headers`, and differ in what a conflict or an unlinked header means.
+- `state/timing.rs` derives the intervals of ticks, reviews, announcements and wake-ups. About 210 `Duration` constants remain in the components.

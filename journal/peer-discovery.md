@@ -98,7 +98,8 @@ A scope is loopback, private (RFC 1918, `100.64.0.0/10`, `fc00::/7`) or public. 
 handshake. No peer learns addresses of a narrower scope than its own.
 
 A node dials back the address of each new inbound peer, and forwards it only once that has succeeded. Its responses list the
-addresses that it has reached first, and reported ones fill at most half. A query for a slice id gets all.
+addresses that it has reached first, and reported ones fill at most half. A query for a slice id gets all. While eight joiners
+fetch from a node, it dials back one address in 2 s.
 
 Without `--advertise` or a specific `--listen`, a node advertises the address that its peers observe, in a family on which it
 listens. If its only peers are behind proxies that rewrite source addresses, it takes the local address of its route to a seed.

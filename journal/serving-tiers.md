@@ -92,6 +92,7 @@ gets more than its share only while the uplink is mostly idle, or serves no othe
   nodes thus get a larger share, and nothing that a client claims or repeats raises it.
 - **Slots** grow while the uplink is idle and a request waits, and shrink with the square of its queueing delay. A response
   holds its slot until its client echoes it, or until it has taken four times as long as the fastest recent ones.
+- **With many clients,** one echo also ends the earlier small responses, and reflectors get fewer ([stampede-cpu](stampede-cpu.md#fewer-echoes)).
 - **The delay** is the second least one-way delay of echoes to five peers, outbound ones first. A delay that lasts 30 s,
   such as a longer route's, is ignored. Where echoes pass the queue, as with `--upload-limit`, longer responses shrink the slots.
   Two liars among the five can hide the queue, and four can reduce history and new pieces to one response each at a time.

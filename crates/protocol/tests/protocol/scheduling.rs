@@ -192,3 +192,33 @@ fn requests_echoes_and_announcements_without_new_data_cause_no_pass() {
         assert_eq!(work, WorkCounts::default(), "{peer_count} peers");
     }
 }
+
+#[test]
+#[ignore = "prints times; see docs/performance.md"]
+fn measure_event_time() {
+    const EVENT_COUNT: u32 = 160_000;
+    let (id, request) = (RequestId(2), Request::Headers { heights: 0..1 });
+    for peer_count in PEER_COUNTS {
+        let mut follower = Follower::new(peer_count);
+        follower.follow_blocks(3);
+        let controls = [
+            ("announcement", None),
+            ("echo", Some(Control::Echo { id })),
+            ("request", Some(Control::Request { id, request: request.clone() })),
+            ("pass", Some(Control::Peering(PeeringMessage::Pong))),
+        ];
+        for (name, control) in controls {
+            let start = std::time::Instant::now();
+            for index in (1..=peer_count).cycle().take(EVENT_COUNT as usize) {
+                match control.clone() {
+                    Some(control) => follower.send_event(create_control(get_connection(index), control)),
+                    None => follower.send_announcement(index),
+                }
+            }
+            println!("{peer_count} peers, {name}: {:?}", start.elapsed() / EVENT_COUNT);
+        }
+        let start = std::time::Instant::now();
+        follower.follow_blocks(20);
+        println!("{peer_count} peers, block: {:?}", start.elapsed() / 20);
+    }
+}
