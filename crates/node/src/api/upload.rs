@@ -1,5 +1,6 @@
 //! Receives request bodies into unnamed files, so that a slow client occupies neither memory nor a worker thread.
 
+use std::future::ready;
 use std::io::{self, Read, Seek, Write};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,7 +10,7 @@ use axum::http::StatusCode;
 use cistern_protocol::LocalError;
 use cistern_store::PendingCalls;
 use crc_fast::{CrcAlgorithm, Digest};
-use futures_util::future::OptionFuture;
+use futures_util::future::{Either, OptionFuture};
 use futures_util::stream::Fuse;
 use futures_util::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
@@ -28,7 +29,7 @@ const BODY_READ_TIMEOUT: Duration = Duration::from_secs(10);
 const CHECKSUM_ALGORITHM: CrcAlgorithm = CrcAlgorithm::Crc32Iscsi;
 /// Each write to a file takes two thread switches.
 const WRITE_BYTES: usize = 128 << 10;
-/// One upload at a time makes larger writes.
+/// One upload at a time makes larger writes, and receives its next buffer during each.
 const LARGE_WRITE_BYTES: usize = 1 << 20;
 /// While the space is full and another body waits, one whose client has lagged by this much is refused. See
 /// [`BodySpace::compute_client_lag`].
@@ -156,7 +157,9 @@ impl BodyReceiver {
     /// Reserves space for the bytes that have arrived, and never for those that the client only announces. The outer
     /// error is the client's, and the inner one is this host's.
     async fn write_file(&self, reader: &mut BodyReader<'_>) -> Result<io::Result<ReceivedBody>, ApiError> {
-        let mut file = tempfile::spooled_tempfile_in(BUFFER_BYTES, &self.node.data_directory);
+        let file = tempfile::spooled_tempfile_in(BUFFER_BYTES, &self.node.data_directory);
+        // It yields the file once the last write has ended.
+        let mut last_write = Either::Left(ready(Ok(file)));
         let (mut reservation, mut client_lag) = (None::<BodyReservation>, Duration::ZERO);
         let create_refusal = || Ok(Err(io::Error::other("other requests need the space; try again later")));
         let mut digest = Digest::new(CHECKSUM_ALGORITHM);
@@ -192,15 +195,21 @@ impl BodyReceiver {
                 }
             }
             digest.update(&buffer);
-            file = match run_file_operation(&self.node.pending_calls, move || {
-                file.write_all(&buffer).map(|()| file)
-            })
-            .await
-            {
+            let mut file = match last_write.await {
                 Ok(file) => file,
                 Err(error) => return Ok(Err(error)),
             };
+            let write =
+                run_file_operation(&self.node.pending_calls, move || file.write_all(&buffer).map(|()| file));
+            last_write = match large_buffer.is_ok() && has_space {
+                true => Either::Right(write),
+                false => Either::Left(ready(write.await)),
+            };
         }
+        let mut file = match last_write.await {
+            Ok(file) => file,
+            Err(error) => return Ok(Err(error)),
+        };
         reservation.iter().for_each(BodyReservation::release_unused_claim);
         let guard = reader.connection.create_guard();
         Ok(file.rewind().map(|()| {
@@ -252,10 +261,12 @@ impl BodyReader<'_> {
     }
 }
 
-pub(super) async fn run_file_operation<T: Send + 'static>(
+/// Starts `operation` at once, whether or not the result is polled.
+pub(super) fn run_file_operation<T: Send + 'static>(
     pending_calls: &Arc<PendingCalls>,
     operation: impl FnOnce() -> io::Result<T> + Send + 'static,
-) -> io::Result<T> {
+) -> impl Future<Output = io::Result<T>> {
     let pending_calls = pending_calls.clone();
-    spawn_blocking(move || pending_calls.run_call("temporary file", operation)).await?
+    let task = spawn_blocking(move || pending_calls.run_call("temporary file", operation));
+    async { task.await? }
 }

@@ -1,5 +1,6 @@
 //! Accepts certified records from the ledger.
 
+mod body_writer;
 mod input;
 mod next_height;
 
@@ -11,6 +12,7 @@ use cistern_ledger::{ChainError, ChainVerifier, HeaderBatch, VerifiedHeaders};
 use cistern_protocol::{JobError, LocalError};
 use cistern_store::{Damage, LostData, Store, StoreError};
 
+use self::body_writer::{BodyWriter, run_with_writer};
 use self::input::{LocatedRecord, RecordInput};
 use self::next_height::find_needed_height;
 use super::block_error::BlockError;
@@ -109,7 +111,7 @@ pub(super) fn submit_blocks(context: &Context, mut source: impl Read + Seek) -> 
     }
     // Peers can fetch the blocks while this node syncs them.
     context.publish_changes();
-    // Only this thread writes bodies, so after the sync every raw body that the ledger may skip is durable.
+    // Only this thread writes bodies or has them written, so after the sync every raw body that the ledger may skip is durable.
     let confirm_heights = |heights: Range<u64>| -> Result<u64, SubmitError> {
         context.finish_job(sync_bodies(&context.store, &heights))?;
         // A failed sync in another thread drops unsynced headers too.
@@ -137,11 +139,14 @@ pub(super) fn submit_blocks(context: &Context, mut source: impl Read + Seek) -> 
 /// The groups before an invalid one stay stored.
 fn store_records(context: &Context, source: impl Read + Seek) -> Result<(Range<u64>, bool), SubmitError> {
     let mut input = RecordInput::new(&*context.genesis.ledger, source)?;
-    let (mut heights, mut has_staged) = store_group(context, &mut input)?;
-    while input.has_records() {
-        let (group_heights, is_group_staged) = store_group(context, &mut input)?;
-        (heights.end, has_staged) = (group_heights.end, has_staged || is_group_staged);
-    }
+    let (heights, has_staged) = run_with_writer(context, |writer| {
+        let (mut heights, mut has_staged) = store_group(context, &mut input, writer)?;
+        while input.has_records() {
+            let (group_heights, is_group_staged) = store_group(context, &mut input, writer)?;
+            (heights.end, has_staged) = (group_heights.end, has_staged || is_group_staged);
+        }
+        Ok((heights, has_staged))
+    })?;
     if has_staged {
         return Err(SubmitError::Gap { first_height: heights.start, next_height: 0 });
     }
@@ -153,6 +158,7 @@ fn store_records(context: &Context, source: impl Read + Seek) -> Result<(Range<u
 fn store_group(
     context: &Context,
     input: &mut RecordInput<impl Read + Seek>,
+    writer: &mut BodyWriter,
 ) -> Result<(Range<u64>, bool), SubmitError> {
     let (store, mut records) = (&context.store, input.read_group()?);
     let prefixes = records.iter().map(|record| &record.prefix);
@@ -182,6 +188,7 @@ fn store_group(
         body_bytes += record.prefix.header.body_length;
         bodies.extend((body_bytes <= MAX_RETAINED_BYTES || records.len() == 1).then_some(body));
     }
+    writer.finish_writes()?;
     for headers in repeats.iter().chain([&headers]) {
         store.append_headers(headers).map_err(BlockError::from)?;
     }
@@ -194,12 +201,10 @@ fn store_group(
     store.forget_lost_certificates(heights.clone());
     store.scrub_bodies(heights.clone(), &context.pool).map_err(BlockError::from)?;
     let raw_heights = store.get_raw_heights();
-    for body in bodies.iter().filter(|body| !raw_heights.contains(&body.get_height())) {
-        store.write_body(body).map_err(BlockError::from)?;
-    }
-    for record in
-        records[bodies.len()..].iter().filter(|record| !raw_heights.contains(&record.prefix.header.height))
-    {
+    let unread_records = &records[bodies.len()..];
+    bodies.retain(|body| !raw_heights.contains(&body.get_height()));
+    writer.write_bodies(bodies, input.has_records() && body_bytes <= MAX_RETAINED_BYTES)?;
+    for record in unread_records.iter().filter(|record| !raw_heights.contains(&record.prefix.header.height)) {
         store.write_body(&input.read_body(record, &context.pool)?).map_err(BlockError::from)?;
     }
     Ok((batch.get_heights(), has_staged))
