@@ -1,5 +1,7 @@
 //! What a submission stores, and where it tells the ledger to continue.
 
+use std::sync::atomic::Ordering;
+
 use cistern_ledger::ChainParameters;
 use cistern_ledger::reference::ChainBuilder;
 use cistern_node::SubmitError;
@@ -86,4 +88,31 @@ fn ledger_is_sent_back_to_a_damaged_body_although_its_epoch_has_a_slice() {
     let lost_height = harness.store.get_lost_raw_heights().first().unwrap().start;
     assert!(harness.store.find_epoch(lost_height).is_some());
     assert_eq!(harness.submit_blocks(chain.encode_stream(BLOCK_COUNT - 1..BLOCK_COUNT)), Ok(lost_height));
+}
+
+#[test]
+fn groups_before_a_false_body_are_stored_and_a_failed_write_precedes_its_error() {
+    const BODY_BYTES: usize = 1 << 20;
+    let mut builder = ChainBuilder::new(&ChainParameters::default()).unwrap();
+    let records = (0..8)
+        .map(|height| builder.append_block(height * 60_000, vec![height as u8; BODY_BYTES].into(), true));
+    let chain =
+        Chain { records: records.collect(), genesis: builder.get_genesis().clone(), epochs: Vec::new() };
+    let encode_with_false_end = |heights| {
+        let mut records = chain.encode_stream(heights);
+        *records.last_mut().unwrap() ^= 1;
+        records
+    };
+    let mut harness = Harness::new(&chain.genesis);
+    harness.file_system.is_full.store(true, Ordering::SeqCst);
+    assert!(matches!(harness.submit_blocks(encode_with_false_end(0..4)), Err(SubmitError::Local(_))));
+    harness.file_system.is_full.store(false, Ordering::SeqCst);
+
+    assert!(matches!(harness.submit_blocks(encode_with_false_end(0..8)), Err(SubmitError::Invalid(_))));
+    assert_eq!(harness.store.get_raw_heights(), RangeSet::from_iter(Some(0..6)));
+    assert_eq!(harness.submit_blocks(chain.encode_stream(6..8)), Ok(8));
+    for height in 0..8 {
+        let body = harness.store.read_body(height, &harness.pool).unwrap().unwrap();
+        assert!(body[..] == vec![height as u8; BODY_BYTES], "height {height}");
+    }
 }
