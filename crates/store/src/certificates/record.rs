@@ -42,15 +42,20 @@ impl IntervalRecord {
     }
 
     /// A block can have several valid certificates, of which the first one stays. Over the budget, nodes must agree
-    /// on a bundle before they can prune, so there the longest wins, and then the least.
-    pub(crate) fn add_certificates(&mut self, certificates: impl IntoIterator<Item = (u64, Certificate)>) {
-        let may_replace = self.count_excess_bytes() > 0;
+    /// on a bundle before they can prune, so there the longest wins, and then the least. Returns whether any is added.
+    pub(crate) fn add_certificates(
+        &mut self,
+        certificates: impl IntoIterator<Item = (u64, Certificate)>,
+    ) -> bool {
+        let (may_replace, previous_count) = (self.count_excess_bytes() > 0, self.certificates.len());
+        let mut has_replaced = false;
         for (height, new) in certificates {
             let held = self.certificates.entry(height).or_insert_with(|| new.clone());
             if may_replace && (new.0.len(), Reverse(&new.0)) > (held.0.len(), Reverse(&held.0)) {
-                *held = new;
+                (*held, has_replaced) = (new, true);
             }
         }
+        has_replaced || self.certificates.len() > previous_count
     }
 
     /// Replaces all that the saved `bundle` covers by one of its shards, which has one of `indices`.

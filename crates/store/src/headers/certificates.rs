@@ -89,8 +89,7 @@ impl HeaderStore {
         let mut has_changed = false;
         for entries in entries.chunk_by(|left, right| get_interval(left.0) == get_interval(right.0)) {
             let interval = get_interval(entries[0].0);
-            has_changed |=
-                self.update_interval(interval, |record| record.add_certificates(entries.to_vec()))?;
+            has_changed |= self.add_certificates(interval, entries.to_vec())?;
         }
         Ok(has_changed)
     }

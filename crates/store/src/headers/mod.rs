@@ -10,6 +10,7 @@
 //! crash loses only a suffix of the headers appended since the last sync. A segment that is damaged later
 //! becomes a hole, which appending its headers again fills.
 
+mod certificate_queue;
 mod certificates;
 mod compression;
 mod read;
@@ -28,6 +29,7 @@ use cistern_ledger::{BlockId, Genesis, Header, VerifiedHeaders};
 use parking_lot::{Mutex, RwLock};
 use rangemap::RangeSet;
 
+use self::certificate_queue::CertificateQueue;
 use self::segment::{HeaderSegment, get_segment_heights, split_heights};
 use self::tip::{ChainState, HeaderTip, PAGE_EPOCH_COUNT};
 use self::tip_file::{StoredTip, WrittenTip, read_tip, sync_frames};
@@ -46,6 +48,7 @@ pub(crate) struct HeaderStore {
     directory: Arc<Directory>,
     genesis: Genesis,
     pub certificates: CertificateFiles,
+    certificate_queue: CertificateQueue,
     packs: LogSet,
     epoch_log: LogSet,
     /// Never locked during I/O.
@@ -79,6 +82,7 @@ impl HeaderStore {
         let mut store = Self {
             genesis: genesis.clone(),
             certificates: CertificateFiles::open(directory.clone(), damage),
+            certificate_queue: Mutex::default(),
             packs: LogSet::new(directory.clone(), FileKind::HeaderPack, MAX_OPEN_PACKS),
             epoch_log: LogSet::new(directory.clone(), FileKind::EpochLog, 1),
             directory,

@@ -1,13 +1,15 @@
 //! Calls from several threads.
 
+use std::sync::Barrier;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
+use std::time::Duration;
 
 use cistern_code::{BufferPool, DropletId};
 use cistern_store::StoreError;
 
-use crate::chain::{Chain, SLICE_ID, assert_droplets_match};
-use crate::memory_file_system::MemoryFileSystem;
+use crate::chain::{Chain, SLICE_ID, assert_droplets_match, build_parameters};
+use crate::memory_file_system::{Faults, MemoryFileSystem};
 
 /// A read that waits for the blocked `fsync` deadlocks this test.
 #[test]
@@ -84,4 +86,47 @@ fn concurrent_writes_and_prunes_never_look_like_damage() {
     );
     let file_bytes: usize = file_system.list_files().values().map(Vec::len).sum();
     assert_eq!(store.get_stored_bytes(), file_bytes as u64);
+}
+
+#[test]
+fn certificates_that_wait_for_a_sync_share_one_write_and_each_is_durable() {
+    const THREAD_COUNT: u64 = 16;
+    let chain = Chain::with_parameters(&build_parameters(5000, 4), 20, 100, 19);
+    let certified_chain = Chain::with_parameters(&build_parameters(5000, 4), 20, 100, 1);
+    // Each offset fails another operation of the first two writes, and the last fails none.
+    for failing_offset in (0..10).chain([1000]) {
+        let file_system = MemoryFileSystem::default();
+        let store = chain.open_with_headers(&file_system);
+        store.sync().unwrap();
+        let (sync_count, index) =
+            (file_system.get_sync_count(), file_system.get_write_count() + failing_offset);
+        file_system.set_faults(Faults { failing_writes: index..index + 1, ..Faults::default() });
+        let barrier = Barrier::new(THREAD_COUNT as usize + 1);
+        let write_certificate = |height: u64| {
+            let certificates =
+                [(height, certified_chain.records[height as usize].certificate.clone().unwrap())];
+            let verified = store.verify_certificates(&certificates).unwrap();
+            barrier.wait();
+            let has_changed = store.write_certificates(&verified).ok()?;
+            Some((has_changed, certificates, file_system.copy_after_power_loss(0.0, 0)))
+        };
+        let results: Vec<_> = thread::scope(|scope| {
+            let gate = file_system.sync_gate.write();
+            let threads = Vec::from_iter(
+                (1..=THREAD_COUNT).map(|height| scope.spawn(move || write_certificate(height))),
+            );
+            barrier.wait();
+            thread::sleep(Duration::from_millis(100));
+            drop(gate);
+            threads.into_iter().filter_map(|thread| thread.join().unwrap()).collect()
+        });
+        // Separate writes would take two syncs each.
+        assert!(failing_offset < 1000 || file_system.get_sync_count() - sync_count < 2 * THREAD_COUNT);
+        assert!(results.len() as u64 >= THREAD_COUNT - 1, "operation {failing_offset}");
+        for (has_changed, certificates, copy) in results {
+            let height = certificates[0].0;
+            assert!(has_changed, "height {height}, operation {failing_offset}");
+            assert_eq!(chain.open_store(&copy).read_certificates(height..height + 1).unwrap(), certificates);
+        }
+    }
 }
