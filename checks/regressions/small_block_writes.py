@@ -15,7 +15,7 @@ MAX_SOURCE_RATIO = 4.5
 MAX_FOLLOWER_RATIO = 3
 
 
-def check_written_bytes() -> Verdict:
+def check_written_bytes(max_source_ratio: float = MAX_SOURCE_RATIO) -> Verdict:
     with use_tmpfs():
         chain = Chain(body_bytes=BODY_BYTES).generate_history(1 + BLOCK_COUNT)
         volumes = [CountedVolume(Path(name), 1 << 30) for name in ("source", "follower")]
@@ -33,7 +33,7 @@ def check_written_bytes() -> Verdict:
         for volume, counters in zip(volumes, initial_counters, strict=True):
             run_tool("sync", "-f", volume.mount_path)
             ratios.append(round((volume.read_counters() - counters).written_bytes / BLOCK_COUNT / BODY_BYTES, 2))
-        return Verdict(ratios[0] <= MAX_SOURCE_RATIO and ratios[1] <= MAX_FOLLOWER_RATIO, f"{ratios=}")
+        return Verdict(ratios[0] <= max_source_ratio and ratios[1] <= MAX_FOLLOWER_RATIO, f"{ratios=}")
 
 
 if __name__ == "__main__":
