@@ -8,7 +8,7 @@ use cistern_protocol::peers::is_seedless_book;
 use cistern_store::{Store, StoreError};
 use rangemap::RangeSet;
 
-use crate::executor::ADDRESS_BOOK_BLOB;
+use crate::seeds::ADDRESS_BOOK_BLOB;
 
 /// A postcard list of height ranges.
 const FIRST_HAND_BLOB: &str = "first-hand-heights";

@@ -8,6 +8,9 @@ use futures_util::future::join_all;
 use tokio::net::lookup_host;
 use tokio::time::timeout;
 
+/// The addresses that the node has learned from its seeds and peers.
+pub(crate) const ADDRESS_BOOK_BLOB: &str = "address-book";
+
 /// One name that does not resolve delays the other seeds by at most this long.
 const RESOLVE_TIMEOUT: Duration = Duration::from_secs(10);
 

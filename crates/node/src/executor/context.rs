@@ -17,9 +17,8 @@ use super::{ExecutorOptions, Report};
 use crate::archive::ArchiveFault;
 use crate::directory::is_slice_id_assigned;
 use crate::encoding::read_layout;
+use crate::seeds::ADDRESS_BOOK_BLOB;
 use crate::worker::Worker;
-
-pub(crate) const ADDRESS_BOOK_BLOB: &str = "address-book";
 
 /// Workers take turns with whole bodies if a block can exceed one part in this many of the decode budget.
 const CONCURRENT_BODY_DIVISOR: u64 = 256;

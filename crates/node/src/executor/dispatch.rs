@@ -8,11 +8,12 @@ use cistern_protocol::{BlockOrigin, Job, JobError, LocalError, Outcome, Request,
 
 use super::block_error::BlockError;
 use super::chain;
-use super::context::{ADDRESS_BOOK_BLOB, Context, HostError};
+use super::context::{Context, HostError};
 use super::decoding::{DecodedSymbols, DecoderTable, EpochDecoder};
 use super::delivery::BodySource;
 use super::reads::SymbolCache;
 use super::{Executor, pieces, serve, slices};
+use crate::seeds::ADDRESS_BOOK_BLOB;
 use crate::worker::Worker;
 
 impl Executor {
