@@ -72,6 +72,14 @@ The whole scenario, simulated with `--tick-ms 5`, one run each: the slowest newc
 15.1 to 19.1 s, and the newcomers' download from 1.094 to 1.070. That is the cost where CPU time is free. The fastest quarter of the uplinks is 78%
 used instead of 84%, probably because joiners find fewer of those.
 
+On 32 idle cores, three alternating runs each; CPU seconds. ddd2fdb1 has every chosen row but the shaper's, and fat LTO.
+
+| Commit | Holders | Newcomers | Newcomers' download |
+| --- | --- | --- | --- |
+| 976961b8, before; from an earlier comparison | 1,054 to 1,079 | 824 to 844 | 1.29 |
+| ddd2fdb1 | 638, 566, 571 | 611, 475, 478 | 1.07 |
+| d449e94, the first version | 924, 861, 850 | 750, 683, 692 | 1.095 |
+
 ### Fewer echoes
 
 `serve/modem_tests.rs` has the rivals' use of a 3 MB/s uplink, with all clients replying and with a third silent.
