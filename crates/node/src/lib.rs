@@ -39,6 +39,7 @@
 //! | `clock` | Reads clocks |
 //! | `budget` | A shared bound on bytes |
 //! | `machine_memory` | The memory of the host |
+//! | `wake_moderation` | Batches of wake-ups in a stampede |
 //! | `worker` | A task queue with threads |
 //! | `pipe` | The capacity of pipes |
 
