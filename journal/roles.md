@@ -21,8 +21,39 @@ storage nodes of one id, one fetches the epoch and the others copy it.
 Whether the network can save was first meant to follow the count of possible holders. That count drops whenever recent peers wait for a
 redial, and each change to `full` costs an epoch. The node uses two steadier facts: the size of its address book, and what its outbound peers keep raw.
 
-In `scenarios/simulated/roles.toml`, a storage node moved 5.2 MB in 115 s, a full node 128 MB and an idle reader 0.14 MB. Audits caused most
-of the storage node's traffic, so it now skips the early ones. The scenario was not measured again after that change, nor at Dunmere's scale.
+In `scenarios/simulated/roles.toml`, a storage node first moved 5.2 MB in 115 s, a full node 128 MB and an idle reader 0.14 MB. Audits caused most
+of the storage node's traffic, so it now skips the early ones.
+
+`scenarios/simulated/storage-role.toml` (`--tick-ms 5`) has the default epochs, 2 MB blocks with 101 signatures, and a third lying. These are
+the means of the profile's `series` after the first 20 s. They include two seals, and two audits among the eight nodes, four times their share.
+
+| Role | Down | Up | Share of a follower |
+| --- | --- | --- | --- |
+| Follower | 405.5 kB/s | 602.5 kB/s | |
+| Storage | 17.9 kB/s | 6.2 kB/s | 2.4% |
+
+A follower here also supplies the liars. Against one that uploads only what it downloads, the share is 2.97%.
+
+## Bytes against latency in a small network
+
+Reads were tuned on 1,000 nodes, where a first read takes 2.4 times its bytes. On 450 processes with a third lying, eight cold `get`s took
+2.0 to 5.9 times, and skewed reads with a cache 3.5 times the distinct blocks. Under half of the ids exist there, so a symbol takes about 2.4
+honest droplets, and replacing one late droplet requests several. The floor of 32 hedged requests alone is 4.2 times a 2 MB block.
+
+These are 46 first reads of cold readers on that network in the simulator. The mean also counts the readers' other traffic.
+
+| Variant | Median ratio | Worst | Mean | Latency, p50 | Worst |
+| --- | --- | --- | --- | --- | --- |
+| As for a full node | 5.37 | 7.77 | 5.03 | 0.8 s | 3.3 s |
+| No hedging | 2.76 | 3.23 | 3.71 | 3.2 s | 8.1 s |
+| Request a droplet only once its other neighbors are verified | 4.16 | 6.56 | 4.13 | 1.6 s | 8.1 s |
+| An eighth of the weight of delay | 3.78 | 6.83 | 3.91 | 1.3 s | 4.7 s |
+| Never replace a request that is on time, nor prefer proven peers | 4.30 | 8.85 | 4.55 | 0.8 s | 3.1 s |
+| Hedge within 3 droplets for each symbol | 3.35 | 4.70 | 4.32 | 2.3 s | 6.5 s |
+| **Within 2.5, lifted after 2 s without progress** | 3.03 | 4.18 | 4.02 | 2.8 s | 7.1 s |
+
+Another seed gives the chosen one a median of 2.99 and a mean of 3.16. A budget, unlike no hedging, does not bind where plans are short. It
+costs seconds, so only readers have it. Its first version had no time limit, and one read then waited 30 s for a dripping holder.
 
 ## The monthly limit
 

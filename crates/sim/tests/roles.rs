@@ -44,3 +44,26 @@ fn storage_node_copies_its_new_slice_and_reader_fetches_only_its_output() {
         assert!(epoch_count < max_epoch_count, "{group} received {epoch_count} epochs: {report}");
     }
 }
+
+/// Under half of the slice ids exist, so plans are long, and each hedge adds several droplets.
+const SMALL_NETWORK: &str = r#"
+    timeout_s = 30
+    duration_s = 12
+    group = [
+        { name = "honest", count = 300, state = "stored", rtt_ms = 40 },
+        { name = "poisoner", count = 50, state = "stored", behaviors = [{ kind = "corrupt" }] },
+        { name = "withholder", count = 50, state = "stored", behaviors = [{ kind = "withhold" }] },
+        { name = "staller", count = 50, state = "stored", behaviors = [{ kind = "stall" }] },
+        { name = "reader", count = 30, state = "empty", join = "slice", role = "reader" },
+    ]
+    ledger = { history_bytes = "270 MB", block_bytes = "2 MB", live_block_bytes = "1 KB", block_interval_ms = 5000 }
+    reads = { group = "reader", rate_per_s = 2.0, zipf_exponent = 0.0, deadline_s = 30 }
+"#;
+
+#[test]
+fn reader_downloads_under_four_times_a_block_beside_a_third_of_liars() {
+    let report = run_simulation(&Scenario::parse(SMALL_NETWORK).unwrap(), &Options::default()).unwrap();
+    assert!(report.has_passed(), "{report}");
+    let reads = report.summary.reads.unwrap();
+    assert!(reads.first_count >= 15 && reads.first_download_ratio.unwrap().p50 < 4.0, "{reads}");
+}

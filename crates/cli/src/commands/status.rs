@@ -12,6 +12,8 @@ use crate::units::{format_bytes, format_height};
 
 /// `--json` lists all of them.
 const MAX_LISTED_BAN_COUNT: usize = 5;
+/// A node proves only the epochs that it prunes or audits.
+const UNPROVEN_HEIGHT: &str = "none proven by this node; `cistern verify --network` checks all epochs";
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct StatusOptions {
@@ -61,7 +63,7 @@ fn format_status(node: &NodeStatus) -> String {
         ("ready", if status.ready { "yes".to_owned() } else { format!("no: {}", explain_not_ready(status)) }),
         ("header height", format_height(status.header_height)),
         ("delivered height", format_height(status.delivered_height)),
-        ("saved height", format_height(status.saved_height)),
+        ("saved height", status.saved_height.map_or(UNPROVEN_HEIGHT.into(), |height| height.to_string())),
         ("coverage", status.coverage.coverage_verdict.to_string()),
     ];
     rows.extend(status.join_plan.as_ref().map(|plan| ("plan", format_plan(plan))));

@@ -167,7 +167,9 @@ fn describe_audit(epoch: u64, report: &CoverageReport) -> ChallengeProgress {
     let confirmed_slice_count = audit.map_or(0, |audit| audit.live_slice_count);
     let margin = report.rows.first().and_then(|row| row.margin).filter(|_| audit.is_some());
     ChallengeProgress {
-        claimed_slice_count: audit.map_or(0, |audit| audit.claimed_holder_count),
+        // Further holders of a verified slice claim no further one.
+        claimed_slice_count: confirmed_slice_count
+            + audit.map_or(0, |audit| audit.failed_holder_count + audit.busy_holder_count),
         confirmed_slice_count,
         required_slice_count: margin
             .map_or(report.min_saved_slices, |margin| (i64::from(confirmed_slice_count) - margin) as u32),

@@ -167,7 +167,7 @@ function renderProgress(status) {
     }),
     "Header height": formatCount(status.header_height),
     "Delivered height": formatCount(status.delivered_height),
-    "Saved height": formatCount(status.saved_height),
+    "Saved height": status.saved_height === null ? "none proven here" : formatCount(status.saved_height),
     Validators: formatCount(status.validators.length || null),
     "Every body verified here": status.history_verified ? "yes" : status.history_verification === "manifests" ? "no: slice verified against manifests" : "no",
   });

@@ -12,6 +12,7 @@ use super::holders::{Holder, HolderTable, are_holders_congested};
 use super::planner::{PlannedDroplet, ReadPlanner};
 use crate::fetch::{Lateness, Need, PendingRequest, Priority, Requester};
 use crate::peers::Peering;
+use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
 use crate::wire::event::Actions;
@@ -28,6 +29,11 @@ const MAX_HEDGED_FACTOR: usize = 2;
 const MIN_HEDGED_COUNT: usize = 32;
 /// The same among congested holders, where a fetch also requests a second plan (`journal/historic-reads.md`).
 const MIN_CONGESTED_HEDGED_COUNT: usize = 64;
+/// A reader avoids lagging requests only while it expects to receive at most this many droplets for each target symbol.
+/// That binds where few slices make plans long, and trades latency for bytes there (`journal/roles.md`).
+const READER_DROPLETS_PER_TARGET: f64 = 2.5;
+/// That budget is lifted while no symbol has been verified for this long, since a response may drip without a timeout.
+const READER_STALL_TIME: Duration = Duration::from_secs(2);
 /// What the second plan pays for a droplet that the first one awaits: about as much as for two other droplets.
 const SHARED_DROPLET_COST: u32 = 60;
 /// Among congested holders, a request's delay is weighed against at most this typical latency.
@@ -61,6 +67,8 @@ pub(super) struct SymbolFetch {
     /// The planned droplets that have no attempt yet.
     unstarted: Vec<(PlannedDroplet, Holder)>,
     attempts: Vec<Attempt>,
+    /// What is left of `READER_DROPLETS_PER_TARGET`. It never exceeds the share of the present targets.
+    droplet_budget: f64,
     is_plan_valid: bool,
     replan_at: Duration,
     unplanned_since: Option<Duration>,
@@ -75,6 +83,7 @@ impl SymbolFetch {
             oldest_targets: (now, Vec::new()),
             unstarted: Vec::new(),
             attempts: Vec::new(),
+            droplet_budget: 0.0,
             is_plan_valid: false,
             replan_at: now,
             unplanned_since: None,
@@ -84,7 +93,12 @@ impl SymbolFetch {
 
     /// Replaces the symbols to fetch, which are in order of priority.
     pub(super) fn set_targets(&mut self, now: Duration, targets: Vec<SymbolIndex>) {
-        self.is_plan_valid &= targets.iter().all(|target| self.targets.contains(target));
+        let new_count = targets.iter().filter(|target| !self.targets.contains(target)).count();
+        if new_count > 0 {
+            let [added, limit] =
+                [new_count, targets.len()].map(|count| count as f64 * READER_DROPLETS_PER_TARGET);
+            (self.droplet_budget, self.is_plan_valid) = (limit.min(self.droplet_budget + added), false);
+        }
         if !self.oldest_targets.1.iter().any(|target| targets.contains(target)) {
             self.oldest_targets = (now, targets.clone());
         }
@@ -110,6 +124,17 @@ impl SymbolFetch {
         self.attempts.iter().filter_map(|attempt| fetcher.requests.get(attempt.request?))
     }
 
+    /// Whether `new_count` further droplets, and those that are likely to arrive, exceed the budget of a reader.
+    fn exceeds_budget(&self, node: &NodeState, fetcher: &Fetcher, new_count: usize) -> bool {
+        let is_arriving = |pending: &&PendingRequest| {
+            is_awaited(pending) && (pending.has_started() || pending.lateness == Lateness::OnTime)
+        };
+        node.config.role == Role::Reader
+            && node.get_time() < self.progress_at + READER_STALL_TIME
+            && (self.iter_requests(fetcher).filter(is_arriving).count() + new_count) as f64
+                > self.droplet_budget
+    }
+
     /// Whether peeling from the known holders does not work, so that the epoch must be rebuilt whole.
     pub(super) fn has_failed(&self, node: &NodeState, fetcher: &Fetcher, symbol_bytes: u64) -> bool {
         let now = node.get_time();
@@ -131,6 +156,7 @@ impl SymbolFetch {
         };
         if payload.is_some() {
             (self.attempts[index].request, self.attempts[index].payload) = (None, payload);
+            self.droplet_budget = (self.droplet_budget - 1.0).max(0.0);
         } else {
             self.attempts.swap_remove(index);
             self.is_plan_valid = false;
@@ -244,13 +270,15 @@ impl SymbolFetch {
         let min_hedged_count =
             if holders.is_congested { MIN_CONGESTED_HEDGED_COUNT } else { MIN_HEDGED_COUNT };
         let request_count = pending_count + unstarted.len();
-        let exceeds_memory = plan.is_none() || self.attempts.len() + unstarted.len() > max_droplet_count;
-        if pending_count > 0 && (exceeds_memory || request_count > min_hedged_count) {
+        let exceeds_limit = plan.is_none()
+            || self.attempts.len() + unstarted.len() > max_droplet_count
+            || !holders.is_congested && self.exceeds_budget(node, fetcher, unstarted.len());
+        if pending_count > 0 && (exceeds_limit || request_count > min_hedged_count) {
             let unhedged = find_plan(false);
             if unhedged
                 .1
                 .as_ref()
-                .is_some_and(|plan| exceeds_memory || request_count > MAX_HEDGED_FACTOR * plan.len())
+                .is_some_and(|plan| exceeds_limit || request_count > MAX_HEDGED_FACTOR * plan.len())
             {
                 (unstarted, plan, targets) = unhedged;
             }
