@@ -61,6 +61,9 @@ A calendar month would pause all limited nodes in the same last days, after othe
 but either allows twice the limit in a month or refuses a burst that is far below it. A rolling window of daily counts has neither fault,
 and fits any billing day.
 
+A reserve of 1/16 alone let a node exceed a limit of 8 MiB in one run of ten under load, since the sockets took 560 KB between two
+counts. The reserve is now at least 32 MiB, the most that the server holds unsent, or half of a smaller limit.
+
 ## The cache
 
 Spilling the partial reads' symbols to disk would also have served ranges, and exists for audits. It takes a descriptor and a layout for each
@@ -82,6 +85,6 @@ the status shows, while it knows fewer than `min_saved_slices` addresses, or mos
 | `--upload-limit`, `--download-limit` | Bound the rate. `--upload-limit 1.5Mbit/s` stays under 500 GB a month, and the node remains a holder. |
 | `--monthly-upload-limit SIZE` | Bounds the uploads of any 31 days, across restarts. It counts the bytes of peer connections, without TCP's own. |
 
-At 15/16 of the monthly limit, a node refuses all requests and tells its peers not to count it as a holder, until old days leave the
+At 15/16 of a monthly limit of 512 MiB or more, a node refuses all requests and tells its peers not to count it as a holder, until old days leave the
 count. The rest of the limit is for its own requests and announcements, which continue even beyond it. The status has
 `monthly_uploaded_bytes` and `is_upload_paused`. A [drain](../docs/retiring.md) overrides the limit. Do not set it on a node to which the ledger posts.

@@ -17,6 +17,8 @@ const PAST_DAY_COUNT: u64 = 31;
 const MAX_STORED_DAY_COUNT: usize = 64;
 /// One part in this many of the limit is left for the node's own requests and announcements.
 const RESERVE_DIVISOR: u64 = 16;
+/// The reserve also covers the responses that the sockets take between two updates, up to half of a smaller limit.
+const MIN_RESERVE_BYTES: u64 = 32 << 20;
 /// A crash forgets at most one part in this many of the limit.
 const UNSAVED_DIVISOR: u64 = 1024;
 const MIN_UNSAVED_BYTES: u64 = 64 << 10;
@@ -57,7 +59,8 @@ impl UploadMeter {
         let added_bytes = total_bytes - std::mem::replace(&mut self.counted_bytes, total_bytes);
         *self.daily_bytes.entry(today).or_default() += added_bytes;
         self.monthly_bytes += added_bytes;
-        let is_at_limit = self.monthly_bytes >= self.limit_bytes - self.limit_bytes / RESERVE_DIVISOR;
+        let reserve_bytes = MIN_RESERVE_BYTES.clamp(self.limit_bytes / RESERVE_DIVISOR, self.limit_bytes / 2);
+        let is_at_limit = self.monthly_bytes >= self.limit_bytes - reserve_bytes;
         (std::mem::replace(&mut self.is_at_limit, is_at_limit) != is_at_limit).then_some(is_at_limit)
     }
 
@@ -78,24 +81,33 @@ mod tests {
 
     const FIRST_DAY: u64 = 20_000;
 
-    fn update_meter(meter: &mut UploadMeter, day_index: u64, total_bytes: u64) -> Option<bool> {
-        meter.update((FIRST_DAY + day_index) * MS_PER_DAY, total_bytes)
+    fn update_meter(meter: &mut UploadMeter, day_index: u64, total_mib: u64) -> Option<bool> {
+        meter.update((FIRST_DAY + day_index) * MS_PER_DAY, total_mib << 20)
     }
 
     #[test]
     fn uploads_count_until_31_whole_days_have_passed() {
-        let mut meter = UploadMeter { limit_bytes: 1600, ..UploadMeter::default() };
+        let mut meter = UploadMeter { limit_bytes: 1600 << 20, ..UploadMeter::default() };
         assert_eq!(update_meter(&mut meter, 0, 1000), None);
         assert_eq!(update_meter(&mut meter, 10, 1499), None);
         assert_eq!(update_meter(&mut meter, 10, 1500), Some(true));
         assert_eq!(update_meter(&mut meter, 31, 1510), None);
         assert_eq!(update_meter(&mut meter, 32, 1510), Some(false));
-        assert_eq!(meter.monthly_bytes, 510);
+        assert_eq!(meter.monthly_bytes, 510 << 20);
+    }
+
+    #[test]
+    fn small_limit_reserves_the_responses_of_one_update() {
+        for (limit_mib, pause_mib) in [(100, 68), (8, 4)] {
+            let mut meter = UploadMeter { limit_bytes: limit_mib << 20, ..UploadMeter::default() };
+            assert_eq!(update_meter(&mut meter, 0, pause_mib - 1), None);
+            assert_eq!(update_meter(&mut meter, 0, pause_mib), Some(true));
+        }
     }
 
     #[test]
     fn clock_that_jumps_and_returns_erases_no_upload() {
-        let mut meter = UploadMeter { limit_bytes: 1600, ..UploadMeter::default() };
+        let mut meter = UploadMeter { limit_bytes: 1600 << 20, ..UploadMeter::default() };
         assert_eq!(update_meter(&mut meter, 5, 1500), Some(true));
         assert_eq!(update_meter(&mut meter, 4000, 1500), Some(false));
         assert_eq!(update_meter(&mut meter, 4, 1500), Some(true));

@@ -166,13 +166,15 @@ fn describe_audit(epoch: u64, report: &CoverageReport) -> ChallengeProgress {
     let audit = report.audit.as_ref().filter(|audit| audit.epoch == epoch);
     let confirmed_slice_count = audit.map_or(0, |audit| audit.live_slice_count);
     let margin = report.rows.first().and_then(|row| row.margin).filter(|_| audit.is_some());
+    let required_slice_count =
+        margin.map_or(report.min_saved_slices, |margin| (i64::from(confirmed_slice_count) - margin) as u32);
+    // Each holder of a duplicate id requires one more slice, and claims none of its own.
+    let duplicate_count = required_slice_count.saturating_sub(report.min_saved_slices);
     ChallengeProgress {
-        // Further holders of a verified slice claim no further one.
-        claimed_slice_count: confirmed_slice_count
-            + audit.map_or(0, |audit| audit.failed_holder_count + audit.busy_holder_count),
+        claimed_slice_count: audit
+            .map_or(0, |audit| audit.claimed_holder_count.saturating_sub(duplicate_count)),
         confirmed_slice_count,
-        required_slice_count: margin
-            .map_or(report.min_saved_slices, |margin| (i64::from(confirmed_slice_count) - margin) as u32),
+        required_slice_count,
         is_limited_by_subnet_cap: report
             .status
             .coverage_alarm
