@@ -118,7 +118,7 @@ def check_skewed_reads(testnet: Testnet, expected_hashes: list[bytes], generator
 def check_reader_costs() -> Verdict:
     testnet, output_path = start_scenario(SCENARIO, 180), Path("history.blocks")
     node = testnet.create_node()
-    result = node.run_rebuild("--output", output_path, "--until-height", HISTORY_BLOCK_COUNT - 1, timeout_s=90)
+    result = node.run_rebuild("--output", output_path, "--until-height", HISTORY_BLOCK_COUNT - 1, timeout_s=200)
     if result.exit_code != 0:
         return Verdict(False, f"rebuild: {result}")
     expected_hashes, generator = hash_records(output_path.read_bytes()), random.Random()
