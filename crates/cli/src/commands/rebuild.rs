@@ -409,7 +409,7 @@ mod tests {
         let mut monitor = Monitor { min_height: Some(101), ..Monitor::new(None, Some(SECOND)) };
         let create_ready = |tip| Status { ready: true, ..create_status(tip, tip) };
         let error = monitor.check_done(&create_ready(100), SECOND).unwrap_err();
-        assert!(error.to_string().contains("--from-height is above the tip, height 100"), "{error}");
+        assert!(error.to_string().contains("--from-height is above the tip, 100"), "{error}");
         assert!(monitor.check_done(&create_ready(101), SECOND).unwrap());
     }
 
