@@ -10,6 +10,7 @@ import signal
 import time
 from pathlib import Path
 
+from routers.flows import check_flows
 from routers.homes import Launcher, attach_namespace, create_home, read_status, wait_until
 from routers.join import check_join
 from uplink.link import Namespace, create_namespace, run_isolated
@@ -74,8 +75,9 @@ def main() -> None:
     parser.add_argument("target_directory", type=Path, help="contains cistern and examples/generate_chain")
     parser.add_argument("--released-binary", type=Path, help="half of the public nodes and holders run this `cistern`")
     parser.add_argument("--join", action="store_true", help="check instead that holders find a joiner")
+    parser.add_argument("--flows", action="store_true", help="check instead a rebuild and a prune within 150 flows")
     arguments = parser.parse_args()
-    run_check = check_join if arguments.join else check_routers
+    run_check = check_flows if arguments.flows else check_join if arguments.join else check_routers
     run_isolated("routers", lambda directory: run_check(arguments, directory))
 
 
