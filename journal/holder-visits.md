@@ -41,6 +41,7 @@ Simulated with `--tick-ms 5 --max-address-count 512`, one run each. The scenario
 | --- | --- |
 | `seal-connections.toml` on 6f1e2f3 | 3,800 |
 | Its first 70 s, with tours, and with address books that hold only confirmed addresses | 228, the first ten connections included |
+| The whole run, after which no node holds the epoch raw | 251, with at most 61 sockets at one time |
 | 260 holders, a window of about ten epochs, and 25 seals 4 s apart | 74 for each seal |
 
 Audits and the proofs of certificate shards still raise the outbound target to 400. Both keep state for each connection, and are not ported to tours.

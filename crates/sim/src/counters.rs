@@ -43,6 +43,8 @@ pub enum Counter {
     UnavailableBlockCount,
     /// Dials started.
     DialCount,
+    /// The most sockets at one time that the node had opened itself, dials and introductions included.
+    PeakSocketCount,
     /// Connections that ended.
     DisconnectCount,
     /// Calls of the solver.

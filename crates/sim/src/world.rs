@@ -43,6 +43,10 @@ pub struct Options {
     #[arg(long, value_name = "SECONDS")]
     pub progress_timeout_s: Option<f64>,
 
+    /// Require each honest stored node to hold at most this many outbound sockets at one time, dials included
+    #[arg(long, value_name = "N")]
+    pub max_socket_count: Option<u64>,
+
     /// The resolution of time, which must divide 50. A longer tick runs faster and adds latency [default: 0.5]
     #[arg(long, value_name = "MS")]
     pub tick_ms: Option<f64>,

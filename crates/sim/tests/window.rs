@@ -67,6 +67,7 @@ fn one_tour_proves_several_epochs() {
         state = 'stored'
         inbound = false"
     ));
+    assert!((33..=64).contains(&report.profiles["undialable"].max_socket_count), "{report}");
     // A tour for each of the 15 seals would take 65 dials.
     assert!(report.profiles["undialable"].counters[Counter::DialCount] < 15.0 * 65.0 / 2.0, "{report}");
 }

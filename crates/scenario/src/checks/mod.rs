@@ -46,6 +46,8 @@ pub enum ViolationKind {
     HonestBan,
     /// A node's process ended although no event stopped it.
     UnexpectedExit,
+    /// A following node held more outbound sockets than the run allows.
+    SocketCount,
 }
 
 impl ViolationKind {

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
-use cistern_scenario::checks::{Violation, ViolationKind};
+use cistern_scenario::checks::{Finding, Violation, ViolationKind};
 use cistern_scenario::limit::FinishedRun;
 use cistern_scenario::outcome::{FinishedNode, ReadyObservation, Totals};
 use cistern_scenario::profile::get_bytes_per_s;
@@ -64,6 +64,10 @@ pub struct GroupProfile {
     pub milestones_s: EnumMap<Milestone, Option<Percentiles>>,
     /// The true tip minus `held_height` just before each new block, over the honest nodes that are up and have been ready.
     pub tip_lag_blocks: Option<Percentiles>,
+    /// The most outbound sockets of one node at one time, dials included.
+    pub max_socket_count: u64,
+    /// The fewest and the most sealed epochs that a node holds wholly raw at the end.
+    pub raw_epoch_counts: [u64; 2],
     /// The nodes that have disabled a manifest key.
     pub key_alarm_count: usize,
     /// The nodes that end with a slice which a false manifest has forged.
@@ -103,13 +107,21 @@ impl SimulationReport {
         let mut hasher = FxHasher::default();
         for (node, plan) in nodes.iter().zip(&world.plans) {
             (node.trace_hasher.finish(), node.counters.as_slice()).hash(&mut hasher);
-            let findings = node.observer.findings.iter().cloned();
+            let findings = node.observer.findings.iter().cloned().chain(check_socket_count(world, node));
             self.summary
                 .violations
                 .extend(findings.map(|finding| Violation { node: plan.name.clone(), finding }));
         }
         self.trace_hash = format!("{:016x}", hasher.finish());
     }
+}
+
+fn check_socket_count(world: &World, node: &Node) -> Option<Finding> {
+    let (group, peak_count) = (&world.plans[node.index].group, node.counters[Counter::PeakSocketCount]);
+    let max_count = world.options.max_socket_count.filter(|_| group.is_honest() && !group.is_joiner())?;
+    (peak_count > max_count).then(|| {
+        ViolationKind::SocketCount.describe(format!("held {peak_count} outbound sockets, over {max_count}"))
+    })
 }
 
 pub(crate) fn build_report(
@@ -223,7 +235,16 @@ fn build_profile(world: &World, all_nodes: &[Node], is_joiner: bool, series: Gro
     });
     let get_counters =
         |node: &Node| node.observer.ready_state.filter(|_| is_joiner).map_or(node.counters, |state| state.0);
+    let sealed_epochs = world.chain.blocks.get_epochs();
+    let raw_epoch_counts = nodes.iter().map(|node| {
+        let raw_heights = &node.store.inventory.raw_heights;
+        let epochs = sealed_epochs.iter().map(|epoch| epoch.summary.get_heights());
+        epochs.filter(|heights| raw_heights.gaps(heights).next().is_none()).count() as u64
+    });
     GroupProfile {
+        max_socket_count: nodes.iter().map(|node| node.counters[Counter::PeakSocketCount]).max().unwrap_or(0),
+        raw_epoch_counts: [raw_epoch_counts.clone().min(), raw_epoch_counts.max()]
+            .map(Option::unwrap_or_default),
         counters: EnumMap::from_fn(|counter| {
             nodes.iter().map(|node| get_counters(node)[counter]).sum::<u64>() as f64
                 / nodes.len().max(1) as f64

@@ -22,6 +22,12 @@ impl Display for SimulationReport {
             let profile = &self.profiles[name];
             group.write_figures(formatter, name)?;
             write_counters(formatter, profile)?;
+            let [min_raw_count, max_raw_count] = profile.raw_epoch_counts;
+            writeln!(
+                formatter,
+                "  resources       at most {} outbound sockets; {min_raw_count} to {max_raw_count} raw epochs at the end",
+                profile.max_socket_count
+            )?;
             if let Some(lag) = profile.tip_lag_blocks {
                 writeln!(formatter, "  tip lag blocks  p50 {}, p99 {}, max {}", lag.p50, lag.p99, lag.max)?;
             }

@@ -39,6 +39,7 @@ impl Transport {
                 if let Some(node) = context.world.find_listener(address) {
                     self.advance_simultaneous_open(context, node, None);
                 }
+                self.record_socket_count(context);
             }
         }
     }
@@ -66,6 +67,7 @@ impl Transport {
     fn send_connect(&mut self, context: &mut Context, address: SocketAddr, body: Body, is_introduced: bool) {
         context.counters[Counter::DialCount] += 1;
         let connection = self.start_handshake(context.now_ns, Handshake::Dialing { address, is_introduced });
+        self.record_socket_count(context);
         let target = context.world.find_listener(address);
         let (delay_ns, kind) = match target {
             Some(node) => {
@@ -75,6 +77,15 @@ impl Transport {
             None => (2 * context.world.get_latency_ns(self.node, self.node), DialFailure::Rejected),
         };
         self.timers.push(context.now_ns + delay_ns, Timer::FailHandshake(connection, kind));
+    }
+
+    fn record_socket_count(&mut self, context: &mut Context) {
+        (self.outbound_sockets)
+            .retain(|socket| self.handshakes.contains_key(socket) || self.endpoints.contains_key(socket));
+        let half_opens = (self.half_opens.values())
+            .filter(|(start_ns, client)| client.is_none() && context.now_ns < start_ns + CONNECT_TIMEOUT_NS);
+        let peak_count = &mut context.counters[Counter::PeakSocketCount];
+        *peak_count = (*peak_count).max((self.outbound_sockets.len() + half_opens.count()) as u64);
     }
 
     pub(super) fn handle_connect(&mut self, context: &mut Context, remote: Socket) {
@@ -141,6 +152,9 @@ impl Transport {
 
     fn start_handshake(&mut self, now_ns: u64, handshake: Handshake) -> ConnectionId {
         self.last_connection.0 += 1;
+        if !matches!(handshake, Handshake::Accepting { is_introduced: false, .. }) {
+            self.outbound_sockets.push(self.last_connection);
+        }
         self.handshakes.insert(self.last_connection, (now_ns, handshake));
         self.last_connection
     }

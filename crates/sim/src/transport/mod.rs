@@ -66,6 +66,8 @@ pub struct Transport {
     /// The simultaneous opens in which this node is the TLS server and only one side has started: the start time, and
     /// the client's socket if that side is the client.
     half_opens: FxHashMap<NodeIndex, (u64, Option<Socket>)>,
+    /// The sockets that this node has opened itself. Closed ones are removed at the next dial.
+    outbound_sockets: Vec<ConnectionId>,
     endpoints: FxHashMap<ConnectionId, Box<Endpoint>>,
     /// Connections that the process has closed, and whose last bytes are not acknowledged.
     closing_endpoints: FxHashMap<ConnectionId, Box<Endpoint>>,
@@ -96,6 +98,7 @@ impl Transport {
             packet_count: 0,
             handshakes: FxHashMap::default(),
             half_opens: FxHashMap::default(),
+            outbound_sockets: Vec::new(),
             endpoints: FxHashMap::default(),
             closing_endpoints: FxHashMap::default(),
             uplink: Link::new(get_bytes_per_s(profile.uplink_mbit), max_queue_delay_ns),
