@@ -164,6 +164,11 @@ impl Audit {
         !self.is_background || now >= self.started_at + BACKGROUND_DIAL_DELAY
     }
 
+    /// The sum of the response times of its correct droplets. It grows with the holders' load, and omits waits for liars.
+    pub(super) fn sum_sample_durations(&self) -> Duration {
+        self.sample_durations.iter().sum()
+    }
+
     /// A paused audit requests nothing, so the silence of its holders must not end it.
     pub(super) fn reset_quiet_time(&mut self, now: Duration) {
         self.progress_at = now;
@@ -508,7 +513,8 @@ impl Audit {
         };
         let is_quiet = (is_exhausted || now >= self.progress_at + QUIET_TIME)
             && self.count_live_attempts(node, fetcher, FINAL_TIMEOUT_COUNT) == 0
-            && (now >= self.dialing_since + MAX_DIAL_WAIT || !is_connecting());
+            && (now >= self.dialing_since + MAX_DIAL_WAIT
+                || !is_connecting() && !self.has_deferred_candidate(now, fetcher));
         self.has_reached_target || is_quiet || self.has_timed_out(node)
     }
 
@@ -552,6 +558,15 @@ impl Audit {
         (self.dialing_since, self.progress_at, self.last_growth) = (now, now, (now, self.candidates.len()));
         self.replacement_count += 1;
         true
+    }
+
+    /// Whether a holder was never asked, because another request has failed and its retry time has not come.
+    fn has_deferred_candidate(&self, now: Duration, fetcher: &Fetcher) -> bool {
+        let mut unasked = self.candidates.iter().filter(|candidate| candidate.requested_at.is_zero());
+        self.kind == AuditKind::Sampling
+            && unasked.any(|candidate| {
+                fetcher.peers.get(candidate.connection).is_some_and(|peer| !peer.is_responsive(now))
+            })
     }
 
     pub(super) fn has_timed_out(&self, node: &NodeState) -> bool {

@@ -34,8 +34,6 @@ const EARLY_BACKOFF_FACTOR: f64 = 4.0;
 /// An audit confirms only its own epoch. With more unconfirmed epochs than this, an estimate ends the early audits, or
 /// every joiner would download 40% of history for them.
 const MAX_EARLY_EPOCH_COUNT: u64 = 16;
-/// The audit of the next of those waits this many times the duration of the last, which grows with the holders' load.
-const CONFIRMATION_PAUSE_FACTOR: u32 = 8;
 /// A shortfall of verified slices raises the alarm once this many audits in a row have found it.
 const PERSISTENT_SHORTFALL_COUNT: u8 = 3;
 /// Those must span this long, since frequent audits can saturate slow uplinks themselves.
@@ -188,9 +186,10 @@ impl AuditSchedule {
         }
     }
 
-    /// Ends the backoff, since `audit` has confirmed a further epoch.
+    /// Ends the backoff, since `audit` has confirmed a further epoch. The pause before the next one keeps the mean
+    /// number of open requests under one.
     pub(super) fn record_confirmation(&mut self, node: &NodeState, fetcher: &mut Fetcher, audit: &Audit) {
-        let pause = CONFIRMATION_PAUSE_FACTOR * (node.get_time() - audit.started_at);
+        let pause = audit.sum_sample_durations().saturating_sub(MIN_EARLY_DELAY);
         (self.early_at, self.attempt_count) = (Some(draw_early_time(node, fetcher, 0) + pause), 0);
     }
 
