@@ -61,6 +61,7 @@ fn create_registry(node: &NodeStatus, offset: HeightOffset) -> Registry {
         ("manifest_epochs", "Sealed epochs whose manifest the node holds", Some(status.manifest_epoch_count)),
         ("manifest_key_alarm", "1 while a manifest key of the genesis file is disabled", Some(status.manifest_key_alarm.is_some().into())),
         ("unsaved_epochs", "Sealed epochs kept raw until they are saved", Some(status.unsaved_epoch_count)),
+        ("window_bytes", "Newest sealed bodies kept raw within the cap", Some(status.window_bytes)),
         ("repair_epochs", "Epochs of which the node holds repair droplets", Some(coverage.repair_epoch_count)),
         ("live_slices", "Verified distinct slices of the least covered epoch", coverage.live_slice_count.map(u64::from)),
         ("coverage_safe", "1 if the latest audit found history safe, 0 if at risk", is_safe.map(u64::from)),

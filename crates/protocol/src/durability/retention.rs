@@ -46,7 +46,7 @@ pub(crate) struct Retention {
     /// The epochs that were found saved, and have since lost too many holders. They are added to `unsaved_epochs`.
     restored_epochs: RangeSet<u64>,
     /// The wholly raw epochs that are marked saved, although the known peers cannot rebuild them.
-    lost_raw_epochs: RangeSet<u64>,
+    pub(crate) lost_raw_epochs: RangeSet<u64>,
     /// Those of `unsaved_epochs` that most holders keep raw.
     majority_epochs: RangeSet<u64>,
     /// `majority_epochs`, and those whose majority is one subnet while other peers are being dialed.

@@ -100,6 +100,7 @@ impl Protocol {
             missing_slice_count: missing_slices.iter().map(|gap| gap.end - gap.start).sum(),
             unverified_epoch_count: list_unverified_epochs(&self.node).into_iter().map(count_epochs).sum(),
             unsaved_epoch_count,
+            window_bytes: self.node.count_window_bytes(),
             tail_alarm: self.describe_tail_alarm(unsaved_epoch_count),
             sealed_bytes: local.get_bytes_before(epoch_count),
             remaining_bytes: self.count_remaining_bytes(),
@@ -164,7 +165,10 @@ impl Protocol {
         if unsaved_epoch_count > 0 && self.saver.is_limited_by_subnet_cap {
             return Some(format!("{unsaved_epoch_count} sealed epochs are kept raw: {SUBNET_CAP_CAUSE}"));
         }
-        (unsaved_epoch_count >= TAIL_ALARM_EPOCH_COUNT).then(|| {
+        // The window of a node that returns after hours is outdated, and only awaits its first challenge.
+        let is_network_saving =
+            !self.node.get_presumed_saved_epochs().is_empty() && self.retention.lost_raw_epochs.is_empty();
+        (unsaved_epoch_count >= TAIL_ALARM_EPOCH_COUNT && !is_network_saving).then(|| {
             format!(
                 "{unsaved_epoch_count} sealed epochs are kept raw, because the node has not found dialable holders \
                  of {} distinct slices, and one more for each duplicate; its disk use grows at the full rate of the chain",

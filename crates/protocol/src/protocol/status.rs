@@ -74,6 +74,9 @@ pub struct Status {
     pub unverified_epoch_count: u64,
     /// The number of sealed epochs that the node keeps raw because they are not saved yet.
     pub unsaved_epoch_count: u64,
+    /// The body bytes of the newest sealed epochs, which the node keeps raw within its storage cap.
+    #[serde(default)]
+    pub window_bytes: u64,
     /// Why the raw tail keeps growing, once several epochs in a row are not saved.
     pub tail_alarm: Option<String>,
     /// The body bytes in sealed epochs.

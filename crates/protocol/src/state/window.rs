@@ -48,6 +48,17 @@ impl NodeState {
         if is_saving { epochs.start.saturating_sub(1)..epochs.end } else { epochs.end..epochs.end }
     }
 
+    /// The body bytes of the wholly raw epochs that are presumed saved.
+    pub(crate) fn count_window_bytes(&self) -> u64 {
+        let (local, epochs) = (&self.local, self.get_presumed_saved_epochs());
+        let runs = local.get_complete_raw_epochs().overlapping(&epochs);
+        runs.map(|run| {
+            local.get_bytes_before(run.end.min(epochs.end))
+                - local.get_bytes_before(run.start.max(epochs.start))
+        })
+        .sum()
+    }
+
     /// The raw bodies that the node announces as its window. The newest blocks are left out, since a peer that knows
     /// no window may still lack them.
     pub(crate) fn list_window_heights(&self) -> RangeSet<u64> {

@@ -350,6 +350,7 @@ impl Announcer {
         }
         if self.sent.get(&connection).map_or(0, |sent| sent.version) < self.window_version
             && peering.has_capability(connection, RAW_WINDOW_CAPABILITY)
+            && !peering.is_upload_paused()
         {
             actions.send_control(connection, Control::RawWindow(self.window_heights.clone()));
         }

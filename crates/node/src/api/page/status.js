@@ -210,6 +210,7 @@ function renderStorage(status) {
     "Cap with the tail": hasCap ? `about ${formatBytes(capBytes)}` : "none yet",
     Role: status.role === status.acting_role ? status.role : `${status.role}, acting as ${status.acting_role}`,
     ...(status.cached_bytes > 0 && { "Read cache": formatBytes(status.cached_bytes) }),
+    ...(status.window_bytes > 0 && { "Raw window": formatBytes(status.window_bytes) }),
     "Slice id": `${status.slice_id}${status.is_slice_provisional ? " (provisional)" : ""}`,
     "Epochs encoded": `${formatCount(status.slice_epoch_count)} of ${formatCount(status.sealed_epoch_count)}`,
     "Unsaved raw epochs": formatCount(status.unsaved_epoch_count),

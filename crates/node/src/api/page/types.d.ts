@@ -22,6 +22,7 @@ export interface Status {
   sealed_epoch_count: number;
   slice_epoch_count: number;
   unsaved_epoch_count: number;
+  window_bytes: number;
   manifest_key_alarm: string | null;
   validators: { public_key: string; voting_power: number }[];
   storage_alarm: string | null;

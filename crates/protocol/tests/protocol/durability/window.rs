@@ -91,6 +91,28 @@ fn window_is_announced_only_in_its_own_message() {
 }
 
 #[test]
+fn window_is_not_offered_at_the_upload_limit() {
+    let mut network = create_follower(75..EPOCH_COUNT);
+    for is_at_limit in [true, false] {
+        network.protocol.set_at_upload_limit(is_at_limit);
+        set_capabilities(
+            &mut network.add_holders(0..1, Honest).events,
+            TEMPORARY_PEERS_CAPABILITY | RAW_WINDOW_CAPABILITY,
+        );
+        assert_eq!(network.run_for(1).last_window.is_some(), !is_at_limit);
+        assert_eq!(network.get_status().window_bytes, 25 * EPOCH_BYTES);
+    }
+}
+
+#[test]
+fn outdated_window_raises_the_tail_alarm_only_after_its_challenge_has_failed() {
+    let mut network = create_follower(50..EPOCH_COUNT);
+    let status = network.add_holders(0..5, Honest).add_holders(5..7, Busy).run_for(10).get_status();
+    assert_eq!((status.unsaved_epoch_count, status.tail_alarm), (19, None));
+    assert!(network.run_for(25).get_status().tail_alarm.is_some());
+}
+
+#[test]
 fn raw_epochs_are_unsaved_if_the_network_has_never_saved_one_or_has_stopped() {
     for (first_epoch, has_saved) in [(75, false), (68, true)] {
         let mut network = create_follower(first_epoch..EPOCH_COUNT);
