@@ -46,7 +46,10 @@ behaviors = [{ kind = "stall", mode = "silence" }]
 """
 FLOW_RULES = f"""
 table ip flows {{
-    chain bound {{ type filter hook forward priority filter; ct state new ct count over {MAX_FLOW_COUNT} counter drop; }}
+    chain bound {{
+        type filter hook forward priority filter;
+        ct state new ct count over {MAX_FLOW_COUNT} counter drop;
+    }}
 }}
 """
 # A node reports loopback addresses only to a peer that has one.
