@@ -21,6 +21,7 @@ use crate::seeds::{is_valid_seed, iter_literal_scopes};
 use crate::signing::{ManifestSigner, compute_signing_bytes, validate_signers};
 use crate::transport::hooks::ConnectionHook;
 use crate::transport::{SocketLimits, Transport, TransportConfig};
+use crate::worker::count_parallel_decoders;
 
 /// The sockets of a node that only follows the chain.
 const MIN_CONNECTION_COUNT: usize = 64;
@@ -279,6 +280,7 @@ impl NodeConfig {
             coding: self.genesis.coding,
             peering: self.create_peering_config(secret_key, listen_address, limits),
             decode_budget_bytes: budget.decode_bytes,
+            parallel_decoder_count: count_parallel_decoders() as u64,
             read_budget_bytes: budget.read_bytes,
             payload_limits: PayloadLimits {
                 download_bytes_per_s: self.download_limit,

@@ -7,6 +7,14 @@ use std::thread::{self, JoinHandle};
 
 use parking_lot::{Condvar, Mutex};
 
+/// Four decoders take about 5 GB/s.
+pub(crate) const MAX_DECODER_THREAD_COUNT: usize = 4;
+
+/// Half of the cores are left to the transport and the output.
+pub(crate) fn count_parallel_decoders() -> usize {
+    (thread::available_parallelism().map_or(1, usize::from) / 2).clamp(1, MAX_DECODER_THREAD_COUNT)
+}
+
 type Task = Box<dyn FnOnce() + Send>;
 
 /// Runs tasks on up to `max_thread_count` threads. With one thread, tasks run in the order of their arrival.

@@ -361,6 +361,7 @@ impl Node {
             allows_missing_certificates: false,
             read_budget_bytes: budget.read_bytes,
             decode_budget_bytes: budget.decode_bytes,
+            parallel_decoder_count: 1,
             payload_limits: budget.payload_limits,
             max_holders_per_subnet: Config::DEFAULT_MAX_HOLDERS_PER_SUBNET,
             coverage: plan.coverage.unwrap_or_default(),

@@ -21,10 +21,10 @@ use super::context::{Context, HostError};
 use super::output::OutputPiece;
 use super::scratch::ScratchFile;
 use crate::encoding::compare_samples;
-use crate::worker::Worker;
+use crate::worker::{MAX_DECODER_THREAD_COUNT, Worker};
 
-/// With two, a long `solve` does not stop every epoch. Four decode faster than one I/O thread receives.
-const WORKER_COUNT_LIMITS: (usize, usize) = (2, 4);
+/// With two, a long `solve` does not stop every epoch.
+const MIN_WORKER_COUNT: usize = 2;
 
 /// The payloads beyond one for each symbol that a decoder holds in memory.
 const EXTRA_RESIDENT_COUNT: usize = 8;
@@ -37,7 +37,7 @@ pub(super) struct DecodeWorkers(Vec<(Worker, Arc<Mutex<DecoderTable>>)>);
 impl DecodeWorkers {
     pub(super) fn new() -> Self {
         let core_count = available_parallelism().map_or(1, NonZeroUsize::get);
-        let worker_count = core_count.clamp(WORKER_COUNT_LIMITS.0, WORKER_COUNT_LIMITS.1);
+        let worker_count = core_count.clamp(MIN_WORKER_COUNT, MAX_DECODER_THREAD_COUNT);
         Self((0..worker_count).map(|_| (Worker::new("decode", 1), Arc::default())).collect())
     }
 

@@ -48,6 +48,8 @@ pub struct Config {
     pub allows_missing_certificates: bool,
     /// The memory for droplets and symbols. One epoch is always admitted, even if it is larger.
     pub decode_budget_bytes: u64,
+    /// The decoders that can run at once without slowing each other; at least 1.
+    pub parallel_decoder_count: u64,
     /// The memory for historic reads, in addition. They borrow from `decode_budget_bytes` while that is idle.
     pub read_budget_bytes: u64,
     /// The bounds on payloads in transit.

@@ -28,6 +28,7 @@ pub fn create_config() -> Config {
         join: Default::default(),
         allows_missing_certificates: false,
         decode_budget_bytes: u64::MAX,
+        parallel_decoder_count: 1,
         compact_header_bytes: 44,
         split_alignment: Some(1024),
         read_budget_bytes: 0,

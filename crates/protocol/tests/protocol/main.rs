@@ -13,6 +13,7 @@ mod history;
 mod join;
 mod manifest_keys;
 mod memory;
+mod parallel_decoders;
 mod readiness;
 mod relay;
 mod scheduling;

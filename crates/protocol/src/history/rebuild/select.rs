@@ -76,10 +76,19 @@ impl EpochFetch {
     /// Whether the link's window, the decoders' queue and the memory admit another droplet.
     pub(super) fn has_capacity(&self, node: &NodeState, fetcher: &Fetcher) -> bool {
         fetcher.requests.has_capacity()
-            && fetcher.decoding_count.saturating_sub(1) * self.symbol_bytes
-                < MAX_DECODING_BYTES.min(node.config.decode_budget_bytes / 4 + 1)
+            && self.has_decoder_capacity(node, fetcher)
             && self.get_used_bytes() < self.allowance_bytes
             && (!self.is_on_disk || self.get_resident_bytes() <= node.config.read_budget_bytes)
+    }
+
+    /// One thread decodes an epoch. Once its queue is full, later epochs get the requests, if they have cores.
+    fn has_decoder_capacity(&self, node: &NodeState, fetcher: &Fetcher) -> bool {
+        let total_bytes = fetcher.decoding_count.saturating_sub(1) * self.symbol_bytes;
+        let own_attempts = self.attempts.values().filter(|attempt| attempt.stage == Stage::Decoding);
+        total_bytes < MAX_DECODING_BYTES * node.config.parallel_decoder_count
+            && total_bytes <= node.config.decode_budget_bytes / 4
+            && (total_bytes < MAX_DECODING_BYTES
+                || own_attempts.count() as u64 * self.symbol_bytes < MAX_DECODING_BYTES)
     }
 
     /// Takes the requests that would end after `late_s` out of the plan, and reconsiders every free peer.
