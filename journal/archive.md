@@ -91,6 +91,19 @@ When the archive also died, it rebuilt its last three epochs: 3.55 slices.
 A node whose id is final waits for a missing archive for 10 minutes, and then as long as the rebuild would take. It thus loses at most
 a factor of two against knowing whether the archive returns.
 
+## Uploads of a volunteer
+
+The results below count only downloads. Each volunteer that is ready audits a third of an epoch, which is four slices of a history of 2 GB, and
+the volunteers that were still copying served their share of that, and whole slices to others with their id.
+
+| Option | Verdict |
+| --- | --- |
+| Delay the first audit | It only moves the cost onto the slowest volunteers, and delays the proof that history is saved. |
+| **Announce no archived epoch until the node has them all** | Chosen. The archive serves them meanwhile. A node that has given up on the archive announces what it has. |
+
+Simulated with a tenth of `scenarios/archive.toml` and slices of 49 MB, the mean upload until ready fell from 4.58 to 0.22 MB, and the worst time
+stayed at 62.5 s. The cost is that no epoch counts as saved until 265 volunteers are complete; the archive is needed until then in any case.
+
 ## Results
 
 `scenarios/archive.toml` on 452 processes and 32 cores, release build of 210e902b, three random seeds. Every run passed, `verify --archive`

@@ -15,10 +15,23 @@ executor stores any shard with an attested root and a fitting index. No message 
 | Old shards, whose index is random | Encode them again on every node; let joiners decode | Joiners. The first costs each node 47 GB, and the second each id. |
 | What a signer may sign | Mark the copies; mark the verified bundles | The verified ones, so that a lost record causes a verification and never a false signature. |
 | The sample | A probability for each copy; one in each 512 | The second. At 64 intervals, one unlucky sample is 1.6% of the signatures. A shorter chain has only the audit. |
-| Bundles that fit under the cap | Copy them whole under the root | No. They would be served and delivered unverified. So 67 signatures on blocks of 2 MB still cost 1.1 MB and all checks for each interval. |
+| Bundles that fit under the cap | Copy them whole under the root; code them too | Code them, if the genesis file has manifest keys and an interval has over 128 KiB. Whole copies would be served and delivered unverified. |
 
 Where a holder has sent the node's index of another bundle, the sample takes that interval first. Another root proves nothing, but a
 false one would always cause such a difference among honest holders. No peer is told of a false bundle, since a report's format names an epoch.
+
+## Certificates under the cap, and an archive's start
+
+The first version coded only what exceeded the cap. With 67 signatures on blocks of 2 MB, a joiner thus still downloaded 1.1 MB for each
+interval, 30 GB in all, and verified it. It now copies 18 KB. The price is that a read of such a block's certificate asks 64 holders and
+not one. Stored intervals get the lower budget from the scrub. Nodes without the keys, as all of 0.2.0, keep theirs whole, so the others prune only
+once they are the majority; until then they keep the shard beside the certificates.
+
+The volunteers of a new network had no holder and no signed root, so each fetched all certificates from the archive: 21 TB of its uplink
+for 300 volunteers at 70 GB, beside 49 TB of slices. The archive's signer now signs the roots of the archived range first, which is safe for the
+reason that archived slices are: the archive stays until `verify --archive` has proven the bundles saved. `ArchivedShard` names the slice id,
+because the id in an announcement can be out of date. The archive encodes a whole bundle for each response. A cache would need 27 MB for each interval at
+which some volunteer is, and was not built. Archived intervals are not audited: under 64 holders would make each volunteer restore them raw.
 
 ## What failed
 
@@ -34,12 +47,13 @@ each. History ends on an interval there; up to 255 further certificates of the t
 
 ## As built: signed roots
 
-A node with a [manifest key](../docs/manifests.md) signs the root of each interval that it has verified and pruned to one shard. For a node
+A node with a [manifest key](../docs/manifests.md) signs the root of each interval that it has verified and pruned to one shard, or
+that it serves as an archive. For a node
 that holds nothing of the interval, an attested root replaces the proof.
 
 | The node | Gets | Verifies |
 | --- | --- | --- |
-| A slice joiner | One shard, from a holder of its slice id | Its Merkle path. It decodes one bundle in 512, and checks those signatures. |
+| A slice joiner | One shard, from a holder of its slice id or an archive | Its Merkle path. It decodes one bundle in 512, and checks those signatures. |
 | One that no such holder serves, or a full rebuild | 64 to 96 shards, of which it encodes its own | Every signature |
 
 A shard's index is congruent to the slice id, modulo the lesser of `slice_count` and 1,024, so copies stay as distinct as slices. Shards

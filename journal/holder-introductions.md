@@ -38,3 +38,16 @@ In the first row, undialable uplinks were 15% used for 24 s; the separate grant 
 row reached one honest holder and a dripper. With the permutation, undialable joiners uploaded 4.7 MB each instead of 2.6 MB. The changes
 within a row were not measured apart. The crowd ends within its limit, but a single joiner took up to 2.8 times that of its own id (90th
 percentile 1.3), and downloaded up to 1.33 slices.
+
+### The tail of the crowd
+
+At 61f97855 all 384 joiners were ready in 62 s, where the holders of the slowest id need 87 s: 0.72 times the limit, for a target of 1.5. Single
+joiners took up to 3.0 times the limit of their own id (90th percentile 1.3), and downloaded up to 1.41 slices. The 16 worst ratios have two causes.
+
+- **A fixed cost beside a short copy.** Eleven have limits of 4 to 18 s, and need 3 to 20 s more. Their estimates of time left show little or no
+  rate for the first 5 to 10 s, which go to headers, manifests and the search for holders behind routers.
+- **A limit that is too low.** It divides all holders' uplinks among an id's joiners, although half of the simultaneous opens fail. The joiner that took 55 s
+  against 22 s could reach 9 Mbit/s of its id's 35, and that was the one dialable holder, which two other joiners needed too.
+
+Not tried: holders that keep a connection to a dialable holder of their id, which could then introduce them all at once. A run with four times the history,
+to show the fixed cost shrink, did not end in 15 minutes on a loaded host.

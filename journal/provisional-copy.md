@@ -63,6 +63,20 @@ simulated join is within 25%, for copies under both kinds of manifests and for r
 the error had a median of 7% and a 90th percentile of 36% among routers, and of 29% and 123% in a crowd whose joins last 25 s. No
 estimate from past rates knows when other joiners will finish, or when a search will find a holder.
 
+Measuring each kind of join then showed three errors that were the estimate's own. All figures are simulated, and are the worst error between 20% and 90% of a join.
+
+| Cause | Change | Case | Before | After |
+| --- | --- | --- | --- | --- |
+| Droplets that await verification counted neither toward the rate nor against the rest | They count in both | A returning node that rebuilds six epochs at once | 410% | 81% |
+| An epoch that was rebuilt, and whose slice was not stored yet, was subtracted twice | It is no copy | The same, and a rebuild from holders of 1 Mbit/s | 81%, 82% | Under 25% |
+| The wait for the first droplet, and an archive's outage, lowered the rate for half as long again | The rate restarts when a holder arrives. Without one there is no estimate. | 30 volunteers and an outage of 20 s | Over 1,000 times | Not measured |
+
+A copy from one holder of 1.5 Mbit/s is within 18%. Volunteers that share an archive of 100 Mbit/s had a 90th percentile of 10%.
+
+What remains is no error of measurement. The rate itself changes when a search finds a holder behind a router, when another joiner of the id
+ends, and when an archive stops. In the crowd below, a join lasts 20 s and the search 10 to 25 s, so its first fifth ends before the holders are known.
+For 164 GB, the first fifth is 45 minutes. A joiner whose holders then change by over a quarter still gets a wrong estimate.
+
 ## The order of epochs
 
 Each joiner permuted its 16 open epochs, so that the joiners of one id could serve each other. A holder that served only epoch 0 was then

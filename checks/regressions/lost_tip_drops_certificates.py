@@ -17,6 +17,7 @@ from harness import (
     count_missing_certificates,
     flip_bit,
     list_files,
+    omit_schedules,
     require_condition,
     run_check,
 )
@@ -26,6 +27,7 @@ SETTLE_TIME_S = 5
 
 
 def check_lost_certificates() -> Verdict:
+    omit_schedules()
     chain = Chain(body_bytes=16_000).generate_history(BLOCK_COUNT + 1)
     heights = range(BLOCK_COUNT)
     holder = Node(chain.genesis_path).start_process().require_status().load_blocks(chain, heights)

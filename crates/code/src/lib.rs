@@ -47,9 +47,10 @@ pub use manifest::{
 };
 pub use packing::get_max_symbol_bytes;
 pub use parameters::{
-    CodingError, DEFAULT_CERTIFICATE_BUDGET, MAX_FITTED_SYMBOL_COUNT, MIN_MEAN_BLOCK_BYTES,
-    ManifestSizeError, STORAGE_CAP_PER_MILLE, StorageCapError, check_manifest_size, check_storage_cap,
-    fit_coding, get_certificate_budget, get_promised_block_bytes, validate_coding,
+    COPYABLE_CERTIFICATE_BUDGET, CodingError, DEFAULT_CERTIFICATE_BUDGET, MAX_FITTED_SYMBOL_COUNT,
+    MIN_MEAN_BLOCK_BYTES, ManifestSizeError, STORAGE_CAP_PER_MILLE, StorageCapError, check_manifest_size,
+    check_storage_cap, fit_coding, get_certificate_budget, get_max_certificate_budget,
+    get_promised_block_bytes, validate_coding,
 };
 pub use peel::{DropletIndex, PeelGraph, Plan, PlanStep};
 pub use sample::DropletSample;

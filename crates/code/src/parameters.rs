@@ -11,6 +11,8 @@ const MAX_SYMBOL_BYTES: u64 = 256 << 20;
 const DISK_BLOCK_BYTES: u64 = 4096;
 /// The certificate budget of an interval whose headers exhaust the cap. Earlier releases gave no interval less.
 pub const DEFAULT_CERTIFICATE_BUDGET: u64 = DISK_BLOCK_BYTES;
+/// The budget of an interval where joiners can copy shards: about seven signatures a block, and 2% of a slice of 2 MB blocks.
+pub const COPYABLE_CERTIFICATE_BUDGET: u64 = 128 << 10;
 /// About the size of the smallest certificate shard. Coding fewer bytes would take more space.
 const MIN_SHARD_BYTES: u64 = 384;
 /// The storage cap is promised from this mean block size on. Below it, the headers are too large a share.
@@ -197,6 +199,15 @@ pub fn get_certificate_budget(genesis: &Genesis, body_bytes: u64, header_bytes: 
     (share_bytes as u64)
         .checked_sub(header_bytes)
         .map_or(DEFAULT_CERTIFICATE_BUDGET, |budget_bytes| budget_bytes.max(MIN_SHARD_BYTES))
+        .min(get_max_certificate_budget(genesis))
+}
+
+/// With manifest keys, large certificates are coded even if they fit under the cap: a joiner copies one shard under a signed
+/// root, but must download and verify all raw certificates.
+pub fn get_max_certificate_budget(genesis: &Genesis) -> u64 {
+    let is_copyable = genesis.get_declarations().manifests.is_some()
+        && crate::certificates::ShardIndices::from_slice(&genesis.coding, 0).is_some();
+    if is_copyable { COPYABLE_CERTIFICATE_BUDGET } else { u64::MAX }
 }
 
 /// Returns what the storage cap of the smallest epoch leaves beside its slice.

@@ -51,7 +51,7 @@ pub use state::repair_lists::encode_repair_list;
 pub use sync::raw_budget::{MAX_RETAINED_EPOCH_COUNT, RESERVED_EPOCH_COUNT};
 pub use wire::certificate_job::{
     BundleRetention, CertificateJob, CertificateOutcome, CertificateResponse, IntervalClaim,
-    IntervalDescription, IntervalReport, ShardSet,
+    IntervalDescription, IntervalReport, ShardSet, list_whole_intervals,
 };
 pub use wire::drain_job::{DrainJob, DrainOutcome, DrainResult};
 pub use wire::event::{Action, DialFailure, Event, OpenMethod};

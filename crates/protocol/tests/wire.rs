@@ -103,6 +103,7 @@ fn create_vectors() -> Vec<(Control, &'static str)> {
         (create_request(Request::BodyPiece { height: 300, index: 5 }), "02 07 0a ac02 05"),
         (Control::Pieces { height: 300, pieces: 0x81 }, "09 ac02 8101"),
         (create_request(Request::DropletSample { epoch: 2, droplet, offset: 5 }), "02 07 0d 02 ac02 0b 05"),
+        (create_request(Request::ArchivedShard { interval: 2, slice: 300 }), "02 07 0e 02 ac02"),
         (create_request(Request::SliceHashes { epoch: 2 }), "02 07 0c 02"),
         (Control::Cancel { id: ID }, "03 07"),
         (Control::Refuse { id: ID, refusal: Refusal::Unavailable }, "04 07 01"),

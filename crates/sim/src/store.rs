@@ -221,6 +221,8 @@ impl Store {
             &Request::RepairList { epoch } => {
                 Some(Payload::from_buffer(&encode_repair_list(list_repair_droplets(epoch))))
             }
+            // No simulated node codes certificates.
+            Request::ArchivedShard { .. } => None,
             // Only `cistern verify` asks for it, and no scenario runs that.
             Request::DropletSample { .. } => None,
             &Request::DropletRange { epoch, droplet, ref range } => find_epoch(epoch, droplet)

@@ -2,7 +2,7 @@
 
 use cistern_scenario::spec::{Action, Scenario, SeedPeers};
 use cistern_sim::report::SimulationReport;
-use cistern_sim::{Options, run_simulation};
+use cistern_sim::{Counter, Options, run_simulation};
 
 const HISTORY_BYTES: u64 = 256_000_000;
 /// The headers take several responses, between which the archive offers the bodies of an epoch that seems unsealed.
@@ -71,4 +71,11 @@ fn only_a_signed_archive_exempts_a_small_network_from_keeping_history_raw() {
         scenario.ledger.signing_group = Some("volunteer".to_owned());
     });
     assert!(count_uploaded_bytes(report) > 5 * HISTORY_BYTES);
+}
+
+#[test]
+fn volunteer_uploads_no_droplet_until_it_has_its_slice() {
+    let report = run_scenario(|_| {});
+    let counters = &report.profiles["volunteer"].counters;
+    assert!(counters[Counter::UploadedBytes] < 0.01 * counters[Counter::DownloadedBytes], "{report}");
 }

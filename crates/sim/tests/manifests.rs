@@ -139,3 +139,23 @@ fn time_left_is_within_a_quarter_after_the_first_fifth_of_a_join() {
         );
     }
 }
+
+#[test]
+fn time_left_is_within_a_quarter_for_slow_holders_and_for_a_returning_node() {
+    for (join, state, uplink_mbit, downlink_mbit) in [
+        ("slice", r#""empty""#, 1.5, 50),
+        ("rebuild", r#""empty""#, 1.0, 1000),
+        ("rebuild", r#"{ behind = "400 MB" }"#, 15.0, 70),
+    ] {
+        let network = (NETWORK.replace("timeout_s = 60", "timeout_s = 200").replace("280 MB", "540 MB"))
+            .replace("count = 9", "count = 2")
+            .replace(r#""slice""#, &format!("{join:?}"))
+            .replace(r#""empty""#, state)
+            .replace("uplink_mbit = 15", &format!("uplink_mbit = {uplink_mbit}"))
+            .replace("downlink_mbit = 50", &format!("downlink_mbit = {downlink_mbit}"));
+        let report =
+            run_scenario(&format!(r#"{network}behaviors = [{{ kind = "corrupt", rate = 0.5 }}]"#), &[]);
+        let error = report.profiles["newcomer"].joins.time_left_error.unwrap();
+        assert!(error.max <= 0.25, "{join}, {state}: {report}");
+    }
+}

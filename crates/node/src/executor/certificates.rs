@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use cistern_code::Buffer;
 use cistern_code::certificates::{
-    CertificateBundle, CertificateShard, HeightMask, get_interval, get_interval_heights,
+    CertificateBundle, CertificateShard, HeightMask, ShardIndices, get_interval, get_interval_heights,
 };
+use cistern_code::{Buffer, SliceId};
 use cistern_ledger::Certificate;
 use cistern_protocol::{
     BundleRetention, CertificateJob, CertificateOutcome, CertificateResponse, ConnectionId, IntervalClaim,
@@ -171,6 +171,11 @@ fn verify_response(
                 responses.map(|(interval, response)| check_shards(store, interval, sample_offset, response));
             CertificateResponse::Shards(reports.collect::<Result<_, _>>()?)
         }
+        Request::ArchivedShard { interval, .. } => {
+            let request =
+                Request::CertificateShards { intervals: interval..interval + 1, sample_offset: None };
+            verify_response(store, &request, payload)?
+        }
         _ => unreachable!("{request:?} is not about certificates"),
     })
 }
@@ -244,6 +249,30 @@ pub(super) fn encode_shards(
         }
     }
     Ok(payload.into())
+}
+
+/// Returns `None` unless the node is an archive with the raw bundle of `interval`. It encodes that bundle for each call.
+pub(super) fn encode_archived_shard(
+    context: &Context,
+    interval: u64,
+    slice: SliceId,
+) -> Result<Option<Buffer>, StoreError> {
+    let (store, indices) = (&context.store, ShardIndices::from_slice(&context.genesis.coding, slice));
+    let Some(indices) = indices
+        .filter(|_| context.archive.is_some() && store.get_interval_summary(interval).excess_bytes > 0)
+    else {
+        return Ok(None);
+    };
+    let certificates = store.read_interval(interval)?.certificates;
+    if certificates.is_empty() {
+        return Ok(None);
+    }
+    let bundle = CertificateBundle::encode(certificates);
+    let shards = vec![bundle.create_shard(indices.select_index(rand::random()))];
+    Ok(Some(
+        encode_shard_response(ShardResponse { raw_heights: bundle.get_heights(), sample: None, shards })
+            .into(),
+    ))
 }
 
 /// If the shards exceed the payload limit, a random selection is sent, so that each bundle has its share of the holders.

@@ -10,7 +10,7 @@ use cistern_protocol::{
 };
 use cistern_store::StoreError;
 
-use super::certificates::{encode_certificates, encode_index, encode_shards};
+use super::certificates::{encode_archived_shard, encode_certificates, encode_index, encode_shards};
 use super::context::Context;
 use super::job_state::CachedShardResponse;
 use super::pieces::read_piece;
@@ -118,6 +118,7 @@ pub(super) fn read_response(context: &Context, request: Request) -> ReadResult {
         Request::CertificateShards { intervals, sample_offset } => {
             read_shards(context, intervals, sample_offset).map(Some)
         }
+        Request::ArchivedShard { interval, slice } => encode_archived_shard(context, interval, slice),
         Request::Manifest { epoch } => {
             Ok(context.store.read_manifest(epoch)?.map(|manifest| manifest.encode().into()))
         }

@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 use cistern_code::statement::{Digest, PublicKey, StatementError, Topic};
 use cistern_code::{BufferPool, EpochSummary, LayoutError, Manifest};
 use cistern_ledger::{FormatError, RecordParser};
+use cistern_protocol::list_whole_intervals;
 use cistern_store::{Store, StoreError};
 use futures_util::StreamExt;
 use rangemap::RangeSet;
@@ -212,10 +213,15 @@ impl Signer {
         let saved_epochs = self.store.get_saved_epochs();
         let epochs = self.archive.as_ref().map(|archive| archive.get_epochs()).unwrap_or_default();
         let epochs = subtract_epochs(&epochs, &(&progress.declared_epochs | &saved_epochs));
-        let summaries = epochs.iter().cloned().flatten().filter_map(|epoch| self.store.get_epoch(epoch));
+        let summaries =
+            Vec::from_iter(epochs.iter().cloned().flatten().filter_map(|epoch| self.store.get_epoch(epoch)));
+        self.sign_archived_bundle_roots(
+            &publisher,
+            &summaries.iter().map(|epoch| epoch.get_heights()).collect(),
+        )?;
         publisher.sign_entries(
             Topic::Archived,
-            &summaries.map(|epoch| (epoch.index, epoch.last_block_id.0)).collect(),
+            &summaries.iter().map(|epoch| (epoch.index, epoch.last_block_id.0)).collect(),
         )?;
         progress.declared_epochs.extend(epochs);
 
@@ -226,6 +232,19 @@ impl Signer {
             progress.retracted_epochs.extend(epochs);
         }
         self.sign_bundle_roots(&publisher)
+    }
+
+    /// Signs the bundles within the archived `heights`, so that volunteers copy one shard of each from the archive.
+    fn sign_archived_bundle_roots(
+        &self,
+        publisher: &Publisher,
+        heights: &RangeSet<u64>,
+    ) -> Result<(), SignerError> {
+        let intervals =
+            subtract_epochs(&list_whole_intervals(heights), &publisher.get_signed(Topic::BundleRoot));
+        let entries = (intervals.into_iter().flatten())
+            .filter_map(|interval| Some((interval, self.store.read_raw_bundle_digest(interval).ok()??)));
+        publisher.sign_entries(Topic::BundleRoot, &entries.collect())
     }
 
     /// Signs the bundles of certificates that the node has verified and pruned. One with a damaged file is skipped.

@@ -52,12 +52,32 @@ impl Network {
         Self::generate(coding, 240_000)
     }
 
+    /// As `with_manifests`, with about 150 KB of certificates in an interval, which still fit under the cap.
+    pub fn with_large_certificates() -> Self {
+        let coding = CodingParameters {
+            epoch_bytes: 48 << 20,
+            slice_count: 200,
+            min_saved_slices: 201,
+            ..Default::default()
+        };
+        Self::generate_with_validators(coding, 720_000, 13)
+    }
+
     fn generate(coding: CodingParameters, max_block_bytes: u32) -> Self {
+        Self::generate_with_validators(coding, max_block_bytes, ChainParameters::default().validator_count)
+    }
+
+    fn generate_with_validators(
+        coding: CodingParameters,
+        max_block_bytes: u32,
+        validator_count: u16,
+    ) -> Self {
         static NETWORK_COUNT: AtomicU8 = AtomicU8::new(0);
         let parameters = ChainParameters {
             block_interval_ms: BLOCK_INTERVAL_MS,
             max_block_bytes,
             coding,
+            validator_count,
             ..ChainParameters::default()
         };
         let mut builder = ChainBuilder::new(&parameters).unwrap();

@@ -251,3 +251,51 @@ async fn a_new_key_repairs_a_slice_that_was_copied_under_a_stolen_one() {
             .await;
     assert_eq!((status.protocol.manifest_key_alarm, count_bans(&signer).await), (None, 0));
 }
+
+#[tokio::test]
+async fn a_volunteer_copies_one_shard_from_an_archive_although_the_certificates_fit_under_the_cap() {
+    let mut signed = SignedNetwork::from_network(Network::with_large_certificates());
+    let bundle = CertificateBundle::encode(
+        (signed.network.records[1..256].iter())
+            .map(|record| (record.header.height, record.certificate.clone().unwrap()))
+            .collect(),
+    );
+    let bundle_bytes =
+        bundle.certificates.values().map(|certificate| certificate.0.len() as u64).sum::<u64>();
+    let body_bytes = signed.network.records[..256].iter().map(|record| record.header.body_length).sum();
+    assert!(bundle_bytes < cistern_code::get_certificate_budget(&signed.network.genesis, body_bytes, 20_000));
+
+    signed.list_keys(&[0]);
+    let archive_path = signed.network.directory.path().join("archive");
+    fs::write(&archive_path, signed.network.encode_records(0..BLOCK_COUNT)).unwrap();
+    let config = NodeConfig {
+        manifest_signers: vec![ManifestSigner::Key([0; 32])],
+        archive_paths: vec![archive_path],
+        ..signed.network.create_config(0, &[])
+    };
+    let archive = Node::start(config, NodeHooks::default()).await.unwrap();
+    wait_until(&archive.get_handle(), |status| status.protocol.manifest_epoch_count == 2).await;
+    let config = NodeConfig {
+        slice_id: Some(SLICE),
+        is_dry_run: true,
+        ..signed.network.create_config(2, &[&archive])
+    };
+    let planner = Node::start(config, NodeHooks::default()).await.unwrap();
+    let slice_bytes = signed.epochs.iter().map(|epoch| epoch.0.body_bytes).sum::<u64>() * 12 / 1024;
+    let shard_bytes = bundle_bytes / 64;
+    wait_until(&planner.get_handle(), |status| {
+        let kept_bytes = status.protocol.join_plan.as_ref().map_or(0, |plan| plan.kept_bytes);
+        (slice_bytes + shard_bytes..slice_bytes + 2 * shard_bytes).contains(&kept_bytes)
+    })
+    .await;
+
+    let volunteer = signed.start_joiner(1, &[&archive], false).await;
+    let status = wait_until_joined(&volunteer, 2).await.protocol.certificates;
+    assert_eq!((status.copied_certificate_count, status.raw_certificate_count), (255, BLOCK_COUNT - 257));
+    stop_node(volunteer).await;
+    let store =
+        Store::open(signed.network.create_config(1, &[]).data_directory, &signed.network.genesis).unwrap();
+    let shards = store.read_interval(0).unwrap().shards;
+    assert_eq!((shards.len(), shards[0].compute_root()), (1, bundle.get_root()));
+    assert_eq!(shards[0].get_index() % 200, SLICE as usize);
+}

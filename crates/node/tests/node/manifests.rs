@@ -23,7 +23,10 @@ pub struct SignedNetwork {
 
 impl SignedNetwork {
     pub fn new() -> Self {
-        let network = Network::with_manifests();
+        Self::from_network(Network::with_manifests())
+    }
+
+    pub fn from_network(network: Network) -> Self {
         let mut collector = EpochCollector::new(&network.genesis, None).unwrap();
         let epochs = (network.records.iter())
             .filter_map(|record| collector.push_record(record.clone()).unwrap())

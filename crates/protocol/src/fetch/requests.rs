@@ -197,7 +197,7 @@ impl Requests {
             Request::Headers { .. } => MAX_HEADER_PAYLOAD_BYTES,
             Request::Manifest { .. } => MAX_MANIFEST_BYTES,
             Request::CertificateIndex { .. } | Request::Certificates { .. } => MAX_CERTIFICATE_PAYLOAD_BYTES,
-            Request::CertificateShards { .. } => MAX_SHARD_PAYLOAD_BYTES,
+            Request::CertificateShards { .. } | Request::ArchivedShard { .. } => MAX_SHARD_PAYLOAD_BYTES,
             Request::BodyPiece { .. } => byte_count + MAX_PIECE_PROOF_BYTES,
             _ => byte_count,
         };

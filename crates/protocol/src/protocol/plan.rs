@@ -69,8 +69,8 @@ pub(super) struct Planner {
     samples: VecDeque<(Duration, u64)>,
     /// When the first byte of this join was requested, roughly.
     started_at: Duration,
-    /// The slice id at the last sample.
-    slice: SliceId,
+    /// The slice id at the last sample, and whether its holders supplied droplets.
+    source: (SliceId, bool),
     /// Whether the node held no slice and no body at its start, and has not compared its slice with the disk yet. Any
     /// other node has data to serve, so a full disk must not stop it.
     is_disk_check_due: bool,
@@ -97,15 +97,17 @@ impl Planner {
 
     fn measure_bytes_per_s(&self, now: Duration, verified_bytes: u64) -> u64 {
         let first_sample = self.samples.front().filter(|&&(time, _)| now > time);
-        first_sample
-            .map_or(0, |&(time, bytes)| ((verified_bytes - bytes) as f64 / (now - time).as_secs_f64()) as u64)
+        first_sample.map_or(0, |&(time, bytes)| {
+            (verified_bytes.saturating_sub(bytes) as f64 / (now - time).as_secs_f64()) as u64
+        })
     }
 }
 
 impl Protocol {
     pub(super) fn review_plan(&mut self) {
-        // The holders of another slice id have another rate.
-        let has_same_id = std::mem::replace(&mut self.planner.slice, self.node.slice) == self.node.slice;
+        // The holders of another slice id have another rate, and the wait for a holder says nothing about it.
+        let source = (self.node.slice, self.manifests.join.is_supplied());
+        let has_same_source = std::mem::replace(&mut self.planner.source, source) == source;
         let Self { node, fetcher, .. } = &*self;
         let is_joining = match fetcher.verified_bytes {
             0 => !fetcher.requests.is_empty() || self.headers.is_checking_tips(node, fetcher),
@@ -113,7 +115,11 @@ impl Protocol {
         };
         // A dry run downloads nothing after the manifests, so its rate is that of the whole run.
         if !(is_joining && node.config.join.is_dry_run) {
-            self.planner.add_sample(node.get_time(), self.count_fetched_bytes(), is_joining && has_same_id);
+            self.planner.add_sample(
+                node.get_time(),
+                self.count_fetched_bytes(),
+                is_joining && has_same_source,
+            );
         }
         if self.manifests.join.has_headers
             && std::mem::take(&mut self.planner.is_disk_check_due)
@@ -124,7 +130,7 @@ impl Protocol {
     }
 
     fn count_fetched_bytes(&self) -> u64 {
-        self.fetcher.verified_bytes + self.certificates.fetched_bytes
+        self.fetcher.verified_bytes + self.rebuild.count_retained_bytes() + self.certificates.fetched_bytes
     }
 
     /// A node that has been ready joins again once it lacks more than the newest epoch.
@@ -167,7 +173,9 @@ impl Protocol {
     fn compute_plan(&self, method: JoinMethod, reason: &str) -> JoinPlan {
         let (node, fetcher, local) = (&self.node, &self.fetcher, &self.node.local);
         let missing_epochs = RangeSet::from_iter(local.get_missing_slices());
-        let copied_epochs = self.manifests.join.get_deferred_epochs() & &missing_epochs;
+        let mut copied_epochs = self.manifests.join.get_deferred_epochs() & &missing_epochs;
+        // An epoch that has just been rebuilt is deferred until its slice is stored.
+        self.rebuild.iter_epochs().for_each(|epoch| copied_epochs.remove(epoch..epoch + 1));
         let manifest_gaps =
             copied_epochs.iter().flat_map(|epochs| local.get_inventory().manifest_epochs.gaps(epochs));
         let manifest_bytes = manifest_gaps.map(|gap| gap.end - gap.start).sum::<u64>()
@@ -188,7 +196,8 @@ impl Protocol {
                 let block_count = epoch.last_height + 1 - epoch.first_height;
                 epoch.body_bytes / block_count * (block_count - local.count_missing_bodies(epoch.index))
             });
-        let whole_bytes = whole_bytes.saturating_sub(held_bytes.sum());
+        let whole_bytes =
+            whole_bytes.saturating_sub(held_bytes.sum::<u64>() + self.rebuild.count_retained_bytes());
         let (certificate_bytes, kept_certificate_bytes) =
             match local.role == Role::Reader || self.certificates.is_complete(node, &self.peering, fetcher) {
                 true => (0, 0),
@@ -197,6 +206,8 @@ impl Protocol {
         let download_bytes =
             copied_bytes + manifest_bytes + certificate_bytes + whole_bytes + self.estimate_tail_bytes();
         let bytes_per_s = self.planner.measure_bytes_per_s(node.get_time(), self.count_fetched_bytes());
+        let is_waiting =
+            method == JoinMethod::Wait || method == JoinMethod::Slice && self.manifests.join.lacks_source;
         JoinPlan {
             method,
             reason: reason.to_owned(),
@@ -204,8 +215,7 @@ impl Protocol {
             kept_bytes: node.count_slice_bytes(&missing_epochs) + manifest_bytes + kept_certificate_bytes,
             free_disk_bytes: node.config.join.free_disk_bytes,
             bytes_per_s,
-            time_left_s: (bytes_per_s > 0 && method != JoinMethod::Wait)
-                .then(|| download_bytes.div_ceil(bytes_per_s)),
+            time_left_s: (bytes_per_s > 0 && !is_waiting).then(|| download_bytes.div_ceil(bytes_per_s)),
         }
     }
 

@@ -203,10 +203,7 @@ impl Protocol {
         if let Some(heights) = self.streams.get_output_heights().filter(|heights| !heights.is_empty()) {
             epochs.insert(local.find_epoch(heights.start)..local.find_epoch(heights.end - 1) + 1);
         }
-        let missing_bytes: u64 =
-            (epochs.iter().flat_map(|range| local.get_complete_raw_epochs().gaps(range)))
-                .map(|gap| local.get_bytes_before(gap.end) - local.get_bytes_before(gap.start))
-                .sum();
-        missing_bytes.saturating_sub(self.rebuild.get_decoded_bytes())
+        let epochs = crate::ranges::subtract_ranges(&epochs, local.get_complete_raw_epochs());
+        local.count_body_bytes(&epochs).saturating_sub(self.rebuild.count_decoded_bytes(&epochs))
     }
 }

@@ -71,8 +71,8 @@ pub(crate) struct Announcer {
     window_version: u64,
     has_window: bool,
     first_raw_height: Option<u64>,
-    /// The epochs whose slice is being tested, and is not announced yet.
-    tested_epochs: Vec<u64>,
+    /// The epochs whose slice is not announced yet.
+    withheld_epochs: RangeSet<u64>,
     sent: BTreeMap<ConnectionId, SentAnnouncement>,
     /// The peers that this node has subscribed to; the one that last supplied a header comes last.
     subscriptions: VecDeque<ConnectionId>,
@@ -120,10 +120,8 @@ impl Announcer {
         };
         let disputed_copy =
             inventory.disputed_epoch.filter(|epoch| inventory.key_copy_epochs.contains(epoch));
-        self.tested_epochs
-            .iter()
-            .chain(&disputed_copy)
-            .for_each(|&epoch| next.slice_epochs.remove(epoch..epoch + 1));
+        self.withheld_epochs.iter().for_each(|epochs| next.slice_epochs.remove(epochs.clone()));
+        disputed_copy.into_iter().for_each(|epoch| next.slice_epochs.remove(epoch..epoch + 1));
         if !inventory.archived_epochs.is_empty() {
             (next.slice, next.slice_epochs) = (ARCHIVE_SLICE, limit_ranges(&inventory.archived_epochs));
         }
@@ -173,8 +171,8 @@ impl Announcer {
     }
 
     /// Returns whether a [`refresh`](Self::refresh) is due.
-    pub(crate) fn set_tested_epochs(&mut self, epochs: Vec<u64>) -> bool {
-        std::mem::replace(&mut self.tested_epochs, epochs) != self.tested_epochs
+    pub(crate) fn set_withheld_epochs(&mut self, epochs: RangeSet<u64>) -> bool {
+        std::mem::replace(&mut self.withheld_epochs, epochs) != self.withheld_epochs
     }
 
     pub(crate) fn end_join(&mut self, node: &NodeState) {

@@ -7,7 +7,7 @@ use cistern_code::Buffer;
 use cistern_code::certificates::{
     BundleRoot, CertificateShard, DATA_SHARD_COUNT, HeightMask, IntervalSummary,
 };
-use cistern_ledger::Certificate;
+use cistern_ledger::{CHECKPOINT_INTERVAL, Certificate};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
@@ -166,11 +166,19 @@ pub enum CertificateOutcome {
     },
 }
 
+/// Returns the intervals that lie wholly within `heights`.
+pub fn list_whole_intervals(heights: &RangeSet<u64>) -> RangeSet<u64> {
+    let intervals =
+        heights.iter().map(|run| run.start.div_ceil(CHECKPOINT_INTERVAL)..run.end / CHECKPOINT_INTERVAL);
+    intervals.filter(|intervals| !intervals.is_empty()).collect()
+}
+
 /// The size of the response to a request about certificates if each has three signatures. It is used only for timing.
 pub(crate) fn estimate_response_bytes(request: &Request) -> u64 {
     match request {
         Request::CertificateIndex { intervals } => (intervals.end - intervals.start) * 7,
         Request::CertificateShards { intervals, .. } => (intervals.end - intervals.start) * 1200,
+        Request::ArchivedShard { .. } => 1200,
         _ => 52 << 10,
     }
 }

@@ -218,6 +218,13 @@ pub enum Request {
         /// Any byte of the sampled chunk.
         offset: u64,
     },
+    /// As `CertificateShards`, with the shard that the holders of a slice id keep. Only an archive gets this.
+    ArchivedShard {
+        /// An interval within the archive.
+        interval: u64,
+        /// The client's slice id.
+        slice: SliceId,
+    },
 }
 
 /// Why a request gets no data. No refusal is a lie.

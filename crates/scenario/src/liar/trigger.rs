@@ -33,7 +33,8 @@ pub(super) fn get_request_class(request: Option<&Request>) -> RequestClass {
         Some(
             Request::CertificateIndex { .. }
             | Request::Certificates { .. }
-            | Request::CertificateShards { .. },
+            | Request::CertificateShards { .. }
+            | Request::ArchivedShard { .. },
         ) => RequestClass::Headers,
         Some(Request::Bodies { .. } | Request::BodyPiece { .. }) => RequestClass::Blocks,
         Some(Request::Droplet { .. } | Request::DropletHashes { .. } | Request::RepairList { .. }) => {

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use cistern_code::certificates::{HeightMask, IntervalSummary, get_interval, get_interval_heights};
-use cistern_code::{DEFAULT_CERTIFICATE_BUDGET, get_certificate_budget};
+use cistern_code::{DEFAULT_CERTIFICATE_BUDGET, get_certificate_budget, get_max_certificate_budget};
 use cistern_ledger::{Certificate, ChainCursor, Header, VerifiedCertificate};
 
 use super::HeaderStore;
@@ -99,8 +99,10 @@ impl HeaderStore {
         self.verify_interval(interval)?;
         let mut result = Ok(());
         let has_changed = self.certificates.update_record(interval, |record| {
-            if record.budget_bytes.is_none_or(|budget_bytes| budget_bytes == DEFAULT_CERTIFICATE_BUDGET)
-                && interval + 1 < self.get_complete_segment_count()
+            if record.budget_bytes.is_none_or(|budget_bytes| {
+                budget_bytes == DEFAULT_CERTIFICATE_BUDGET
+                    || budget_bytes > get_max_certificate_budget(&self.genesis)
+            }) && interval + 1 < self.get_complete_segment_count()
             {
                 let budget =
                     self.read_segment(interval + 1).and_then(|segment| self.compute_budget(&segment));

@@ -83,6 +83,21 @@ impl Store {
         }
     }
 
+    /// Returns the digest of the raw certificates of `interval`, if they are complete and exceed their budget. A manifest key
+    /// may sign it while an archive keeps them.
+    pub fn read_raw_bundle_digest(&self, interval: u64) -> Result<Option<Digest>> {
+        let summary = self.get_interval_summary(interval);
+        if summary.excess_bytes == 0
+            || !summary.get_pruned_heights().is_empty()
+            || self.find_missing_certificate(interval)?.is_some()
+        {
+            return Ok(None);
+        }
+        let shards = self.headers.read_interval(interval)?.shards;
+        let shard = shards.iter().find(|shard| shard.heights == summary.raw_heights);
+        shard.map_or(Ok(None), |shard| self.compute_bundle_digest(interval, &shard.compute_root()))
+    }
+
     /// Returns `None` without the last header of `interval`.
     fn compute_bundle_digest(&self, interval: u64, root: &BundleRoot) -> Result<Option<Digest>> {
         let last_height = get_interval_heights(interval).end - 1;

@@ -55,16 +55,18 @@ impl Store {
         })
     }
 
-    /// Lowers the budgets of `heights` that an earlier release rounded up. A bundle is saved only if most nodes encode
-    /// it, so all must apply the same budget.
+    /// Lowers the budgets of `heights` that an earlier release rounded up, or that precede the manifest keys. A bundle is
+    /// saved only if most nodes encode it, so all must apply the same budget.
     pub(super) fn update_certificate_budgets(&self, heights: Range<u64>) {
         for interval in get_interval(heights.start)..get_interval(heights.end) {
             let summary = self.headers.certificates.get_summary(interval);
             let file_bytes = self.directory.get_file_length(&FileId::new(FileKind::Certificates, interval));
             // A file within such a budget may have a shard too.
-            let is_affected = !summary.raw_heights.is_empty()
-                && summary.excess_bytes == 0
+            let may_be_rounded = summary.excess_bytes == 0
                 && (file_bytes < Some(2 * DEFAULT_CERTIFICATE_BUDGET) || !summary.coded_heights.is_empty());
+            let may_precede_keys = summary.excess_bytes == 0
+                && file_bytes > Some(cistern_code::get_max_certificate_budget(&self.genesis));
+            let is_affected = !summary.raw_heights.is_empty() && (may_be_rounded || may_precede_keys);
             if is_affected
                 && self.directory.is_writable()
                 && let Err(error) = self.headers.update_interval(interval, |_| {})

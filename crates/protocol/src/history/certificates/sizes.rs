@@ -1,7 +1,7 @@
 //! Estimates the certificates that a joiner lacks, from the size of those of the newest complete interval.
 
-use cistern_code::STORAGE_CAP_PER_MILLE;
 use cistern_code::certificates::get_interval;
+use cistern_code::{COPYABLE_CERTIFICATE_BUDGET, STORAGE_CAP_PER_MILLE};
 use rangemap::RangeSet;
 
 use super::run_job;
@@ -50,7 +50,12 @@ impl CertificateSizes {
         let body_bytes =
             local.get_bytes_before(local.get_epoch_count()) / get_interval(local.get_next_height()).max(1);
         let budget_bytes = (body_bytes / 1000 * STORAGE_CAP_PER_MILLE)
-            .saturating_sub(node.config.get_slice_bytes(body_bytes));
+            .saturating_sub(node.config.get_slice_bytes(body_bytes))
+            .min(if local.get_inventory().statements.can_attest() {
+                COPYABLE_CERTIFICATE_BUDGET
+            } else {
+                u64::MAX
+            });
         let kept_bytes =
             if bundle_bytes <= budget_bytes.max(shard_bytes) { bundle_bytes } else { shard_bytes };
         (

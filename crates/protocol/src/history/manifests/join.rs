@@ -84,6 +84,8 @@ pub(crate) struct SliceJoin {
     is_review_due: bool,
     seal_wait: SealWait,
     has_unheld_id: bool,
+    /// Whether slices have manifests and are missing, and no connected peer offers one of them.
+    pub(crate) lacks_source: bool,
     /// Whether the holders of any id have failed during this join. It outlasts the draw of another id.
     pub(crate) has_failed_attempt: bool,
     pub(crate) cause: JoinCause,
@@ -106,10 +108,20 @@ impl SliceJoin {
         node.local.get_inventory().statements.can_attest() && self.deferred_epochs.contains(&epoch)
     }
 
+    /// Whether the node still copies epochs that an archive supplies, and has not given up on it.
+    pub(super) fn is_copying_archive(&self, node: &NodeState) -> bool {
+        !self.has_failed() && !find_archived_epochs(node, &self.deferred_epochs).is_empty()
+    }
+
     /// Whether the copy has nothing to fetch, and no awaited manifest has arrived lately.
     pub(crate) fn lacks_manifests(&self, now: Duration) -> bool {
         self.certified_epochs.is_empty()
             && self.manifest_wait_since.is_some_and(|since| now >= since + MANIFEST_TIMEOUT)
+    }
+
+    /// Whether droplets have arrived, and a peer still offers more.
+    pub(crate) fn is_supplied(&self) -> bool {
+        self.copier.droplet_count > 0 && !self.lacks_source
     }
 
     /// The verified droplets of the slices that are not stored yet.
@@ -182,6 +194,7 @@ impl SliceJoin {
             self.certified_epochs.clone()
         } else {
             let offered = find_offered_slices(node, fetcher, &self.certified_epochs);
+            self.lacks_source = offered.is_empty() && !self.certified_epochs.is_empty();
             self.copier.select_epochs(node, fetcher, actions, &self.certified_epochs, &offered);
             self.review_attempt(
                 node,

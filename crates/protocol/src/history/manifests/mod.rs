@@ -14,6 +14,7 @@ mod sync;
 mod verification;
 
 use cistern_code::Buffer;
+use rangemap::RangeSet;
 
 use self::checks::ManifestChecker;
 pub(crate) use self::checks::describe_key_alarm;
@@ -45,6 +46,17 @@ pub(crate) struct Manifests {
 }
 
 impl Manifests {
+    /// The epochs whose slice is not announced: copies under test, and all archived ones until the node has them all. The
+    /// archive serves those, and the audits of earlier volunteers would else fill the uplink of each later one.
+    pub(crate) fn list_withheld_epochs(&self, node: &NodeState) -> RangeSet<u64> {
+        let mut epochs =
+            RangeSet::from_iter(self.checker.list_tested_epochs().into_iter().map(|epoch| epoch..epoch + 1));
+        if self.join.is_copying_archive(node) {
+            epochs.extend(node.list_archived_epochs());
+        }
+        epochs
+    }
+
     pub(crate) fn handle_response(
         &mut self,
         node: &NodeState,

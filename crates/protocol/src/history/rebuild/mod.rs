@@ -16,6 +16,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cistern_code::{Buffer, DecodeEvent, DropletId, SliceId, SolveResult};
+use rangemap::RangeSet;
 
 use self::fetch::{EpochFetch, Source};
 use self::holders::Holders;
@@ -104,9 +105,19 @@ impl Rebuild {
         self.fetches.values().any(|fetch| fetch.is_stalled)
     }
 
-    /// The verified bytes that wait in decoders.
-    pub(crate) fn get_decoded_bytes(&self) -> u64 {
-        self.fetches.values().map(|fetch| fetch.get_total_bytes() - fetch.get_unknown_bytes()).sum()
+    /// The verified bytes that wait in the decoders of `epochs`.
+    pub(crate) fn count_decoded_bytes(&self, epochs: &RangeSet<u64>) -> u64 {
+        let fetches = self.fetches.values().filter(|fetch| epochs.contains(&fetch.epoch));
+        fetches.map(|fetch| fetch.get_total_bytes() - fetch.get_unknown_bytes()).sum()
+    }
+
+    pub(crate) fn iter_epochs(&self) -> impl Iterator<Item = u64> {
+        self.fetches.keys().copied()
+    }
+
+    /// The droplets that have arrived and cannot be verified yet, up to the bytes that their epochs lack.
+    pub(crate) fn count_retained_bytes(&self) -> u64 {
+        self.fetches.values().map(|fetch| fetch.get_retained_bytes().min(fetch.get_unknown_bytes())).sum()
     }
 
     pub(crate) fn is_mostly_decoded(&self, epoch: u64) -> bool {

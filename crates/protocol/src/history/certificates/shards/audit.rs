@@ -12,6 +12,7 @@ use rangemap::RangeSet;
 
 use super::MAX_BACKGROUND_COUNT;
 use super::backoff::Backoff;
+use super::copy::list_epoch_intervals;
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
 
@@ -59,8 +60,11 @@ impl ShardAudit {
 
     fn draw_intervals(&mut self, node: &NodeState, fetcher: &mut Fetcher, count: usize) {
         let local = &node.local;
+        // The holders of an archived bundle may still be too few, and the archive keeps it.
+        let archived_intervals = list_epoch_intervals(node, &node.list_archived_epochs());
         let candidates = (0..get_interval(local.get_next_height())).filter(|interval| {
-            !local.certificates.get_summary(*interval).get_pruned_heights().is_empty()
+            !archived_intervals.contains(interval)
+                && !local.certificates.get_summary(*interval).get_pruned_heights().is_empty()
                 && !self.intervals.contains(interval)
                 && !self.failed_intervals.contains(interval)
         });

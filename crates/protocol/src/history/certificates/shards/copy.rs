@@ -1,9 +1,11 @@
-//! Copies one shard of each interval whose root the manifest keys have signed, from the holders of the node's slice id.
+//! Copies one shard of each interval whose root the manifest keys have signed, from the holders of the node's slice id
+//! or from an archive.
 //!
 //! The executor stores a shard that has the signed root and the node's index. It verifies no signature, so the node
 //! decodes a sample of its copies. See `journal/bundle-roots.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use cistern_code::certificates::{ShardIndices, get_interval};
 use cistern_code::statement::Topic;
@@ -16,7 +18,7 @@ use crate::history::manifests::list_unfetched_indices;
 use crate::ranges::subtract_ranges;
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
-use crate::wire::certificate_job::IntervalReport;
+use crate::wire::certificate_job::{IntervalReport, list_whole_intervals};
 use crate::wire::event::Actions;
 use crate::wire::ids::ConnectionId;
 use crate::wire::message::Request;
@@ -53,8 +55,12 @@ impl ShardCopier {
     }
 
     fn find_interval(&self, request: &Request) -> Option<u64> {
-        let Request::CertificateShards { intervals, .. } = request else { return None };
-        Some(intervals.start).filter(|interval| self.requested_intervals.contains(interval))
+        let (Request::CertificateShards { intervals: Range { start: interval, .. }, .. }
+        | Request::ArchivedShard { interval, .. }) = request
+        else {
+            return None;
+        };
+        Some(*interval).filter(|interval| self.requested_intervals.contains(interval))
     }
 
     /// Returns whether the executor has stored a copy from the response.
@@ -75,7 +81,13 @@ impl ShardCopier {
             return false;
         }
         self.requested_intervals.remove(interval..interval + 1);
-        let candidate = (self.disputed_intervals.contains(&interval), fetcher.rng.random(), interval);
+        self.sample_copy(interval, fetcher.rng.random());
+        true
+    }
+
+    /// Of each `COPIES_PER_SAMPLE` copies, samples a disputed one if there is any, and else that of the highest `rank`.
+    fn sample_copy(&mut self, interval: u64, rank: u64) {
+        let candidate = (self.disputed_intervals.contains(&interval), rank, interval);
         self.candidate = self.candidate.max(Some(candidate));
         self.copy_count += 1;
         if let Some((.., interval)) =
@@ -83,7 +95,6 @@ impl ShardCopier {
         {
             self.sampled_intervals.insert(interval..interval + 1);
         }
-        true
     }
 
     /// The bundle of the copy of `interval` could not be decoded.
@@ -120,15 +131,47 @@ impl ShardCopier {
         if missing_intervals.is_empty() || !is_id_stored {
             return;
         }
-        let mut offers = Vec::new();
-        for (connection, peer) in fetcher.peers.iter().filter(|(_, peer)| is_holder(node, peer)) {
-            let declined_intervals = self.declined_intervals.entry(connection).or_default();
-            let intervals = subtract_ranges(&missing_intervals, declined_intervals);
+        let sources = fetcher.peers.iter().filter(|(_, peer)| claims_roots(peer));
+        let (mut holder_offers, mut archive_offers, mut expected_intervals) =
+            (Vec::new(), Vec::new(), RangeSet::new());
+        for (connection, peer) in sources {
+            let (offers, intervals) = if is_holder(node, peer) {
+                (&mut holder_offers, missing_intervals.clone())
+            } else if !peer.announcement.archived_epochs.is_empty() {
+                (
+                    &mut archive_offers,
+                    &missing_intervals & &list_epoch_intervals(node, &peer.announcement.archived_epochs),
+                )
+            } else {
+                continue;
+            };
+            let intervals =
+                subtract_ranges(&intervals, self.declined_intervals.entry(connection).or_default());
             if peer.is_reliable(node.get_time()) {
                 self.deferred_intervals.extend(intervals.iter().cloned());
+                expected_intervals.extend(intervals.iter().filter(|_| is_holder(node, peer)).cloned());
             }
             offers.push((connection, intervals));
         }
+        // An archive encodes the whole bundle for each shard, so a reliable holder goes first.
+        archive_offers.iter_mut().for_each(|offer| offer.1 = subtract_ranges(&offer.1, &expected_intervals));
+        self.request_shards(node, fetcher, actions, shard_bytes, &holder_offers, |interval| {
+            Request::CertificateShards { intervals: interval..interval + 1, sample_offset: None }
+        });
+        self.request_shards(node, fetcher, actions, shard_bytes, &archive_offers, |interval| {
+            Request::ArchivedShard { interval, slice: node.slice }
+        });
+    }
+
+    fn request_shards(
+        &mut self,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+        shard_bytes: u64,
+        offers: &[(ConnectionId, RangeSet<u64>)],
+        create_request: impl Fn(u64) -> Request,
+    ) {
         let first_intervals = offers
             .iter()
             .flat_map(|(_, intervals)| intervals.iter().cloned().flatten().take(MAX_ACTIVE_COUNT));
@@ -136,9 +179,8 @@ impl ShardCopier {
             let sources = Vec::from_iter(
                 offers.iter().filter(|offer| offer.1.contains(&interval)).map(|offer| offer.0),
             );
-            let request =
-                Request::CertificateShards { intervals: interval..interval + 1, sample_offset: None };
-            let need = Need::new(Requester::Certificates, Priority::Urgent, request, shard_bytes);
+            let need =
+                Need::new(Requester::Certificates, Priority::Urgent, create_request(interval), shard_bytes);
             if fetcher.get_engine(node, actions).fetch_among(need, &sources).is_some() {
                 self.requested_intervals.insert(interval..interval + 1);
             }
@@ -181,9 +223,33 @@ fn list_copyable_intervals(node: &NodeState, signed_intervals: &RangeSet<u64>) -
     intervals
 }
 
+/// The intervals that lie wholly within the sealed ones of `epochs`.
+pub(super) fn list_epoch_intervals(node: &NodeState, epochs: &RangeSet<u64>) -> RangeSet<u64> {
+    let get_first_height = |epoch| node.local.get_heights(epoch).start;
+    let heights = epochs.iter().map(|run| get_first_height(run.start)..get_first_height(run.end));
+    list_whole_intervals(&heights.filter(|heights| !heights.is_empty()).collect())
+}
+
 /// Earlier releases draw the index of each shard, and claim no statement.
+fn claims_roots(peer: &Peer) -> bool {
+    peer.key_claims.statements.iter().any(|claim| claim.topic == Topic::BundleRoot)
+}
+
 fn is_holder(node: &NodeState, peer: &Peer) -> bool {
-    peer.announcement.slice == node.slice
-        && !peer.announcement.slice_epochs.is_empty()
-        && peer.key_claims.statements.iter().any(|claim| claim.topic == Topic::BundleRoot)
+    peer.announcement.slice == node.slice && !peer.announcement.slice_epochs.is_empty()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_copy_in_512_is_sampled_and_a_disputed_one_goes_first() {
+        let mut copier =
+            ShardCopier { disputed_intervals: RangeSet::from([700..701; 1]), ..Default::default() };
+        for interval in 0..3 * 512 - 1 {
+            copier.sample_copy(interval, u64::from(interval % 512 == 100));
+        }
+        assert_eq!(Vec::from_iter(copier.sampled_intervals), [100..101, 700..701]);
+    }
 }

@@ -253,7 +253,7 @@ impl Shards {
             }
         }
         let is_obsolete = |claim: &PendingRequest| {
-            matches!(claim.request, Request::CertificateShards { .. })
+            matches!(claim.request, Request::CertificateShards { .. } | Request::ArchivedShard { .. })
                 && self.fetches.iter().all(|fetch| fetch.request != claim.request)
                 && !self.copier.is_needed(node, &claim.request)
         };
