@@ -61,6 +61,7 @@ Replica, one run each; the same build twice differs by up to 15%. CPU seconds of
 | Full slots rank no client, and a free one ranks them once | | | Not measured alone. It was three scans of all waiting clients for each event. |
 | One echo for up to four small responses, and rarer reflector echoes | 74, 84 | 79, 89 | A holder sends 910 echoes instead of 2,010. **No gain in CPU time by itself**: the batches became smaller. |
 | **Wake-ups at most every 20 ms** while requests wait for seconds | 79, 89 | 65, 79 and 67, 77 | |
+| **Also a holder with 12 clients that is slow, or has no request waiting**; on a later commit | 62, 72 and 59, 63 | 56, 66 and 54, 66 | The cores were saturated. |
 | The same on every node at all times | | 58, 70 and 62, 75 | Rejected: it would slow every fast exchange. |
 | The same, at 50 ms | | 53, 65 | Rejected: peers would measure it as a queue in their uplinks. |
 | No replacement of peers among loaded holders; a loaded holder confirms one address in 2 s | | | Simulated, with the rows above: a newcomer's dials fell from 1,000 to 590, and a holder's from 172 to 40. |

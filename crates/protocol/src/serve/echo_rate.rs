@@ -33,9 +33,9 @@ impl EchoRate {
         if waiting_count == 0 { 1 } else { divisor.clamp(1, MAX_DIVISOR) as u32 }
     }
 
-    /// The time for these responses at the recent rate, by Little's law. It is 0 while echoes are not reduced.
+    /// The time for these responses at the recent rate, by Little's law. It is 0 with few clients.
     pub(super) fn estimate_wait_s(&self, waiting_count: usize, response_count: usize) -> f64 {
-        if self.get_divisor(waiting_count, response_count) == 1 {
+        if waiting_count + response_count < 2 * CLIENTS_PER_STEP || self.previous_period_count == 0 {
             return 0.0;
         }
         (waiting_count + response_count) as f64 * PERIOD.as_secs_f64() / self.previous_period_count as f64
