@@ -34,7 +34,12 @@ enum Claim {
     /// This many epochs ahead of a consumer.
     StreamLookahead(u64),
     StoreLookahead,
-    /// Already in memory for a slow consumer, or its only way to continue.
+    /// Of a slow consumer that has taken its last delivery, and whose partial read has failed. It displaces the epochs
+    /// of consumers that may never take theirs. One that is open already ranks first, so that it can finish.
+    NextOfWaitingConsumer {
+        is_closed: bool,
+    },
+    /// Already in memory for a slow consumer.
     OfSlowConsumer(u64),
 }
 
@@ -159,7 +164,10 @@ pub(crate) fn admit_epochs(
         let required_bytes = match claim {
             Claim::Pinned | Claim::NextOfOutput => 0,
             // A consumer would wait forever in part of the memory that its epoch needs.
-            Claim::NextAfterFailedRead(_) | Claim::NextOfStream | Claim::OfSlowConsumer(0) => epoch_bytes,
+            Claim::NextAfterFailedRead(_)
+            | Claim::NextOfStream
+            | Claim::NextOfWaitingConsumer { .. }
+            | Claim::OfSlowConsumer(0) => epoch_bytes,
             // Its write has failed. It stays for the retry only if the consumers leave room for all of it.
             Claim::NextOfStore | Claim::StoreLookahead if rebuild.is_complete(epoch) => epoch_bytes,
             // The rebuild fills a partly admitted epoch up to the whole budget, whose margin covers one consumer.
@@ -167,7 +175,7 @@ pub(crate) fn admit_epochs(
             _ => 1,
         };
         let is_idle = match claim {
-            Claim::OfSlowConsumer(_) => true,
+            Claim::NextOfWaitingConsumer { .. } | Claim::OfSlowConsumer(_) => true,
             Claim::NextOfOutput | Claim::StreamLookahead(_) => is_output_idle,
             // A read takes its blocks from a complete epoch, and downloads nothing.
             Claim::NextOfStream => !has_active_stream,
@@ -216,9 +224,11 @@ fn list_claims(window: &StreamWindow, rebuild: &Rebuild) -> impl Iterator<Item =
     (first_epoch..window.whole_epochs.end).filter_map(move |epoch| {
         let claim = match epoch - window.next_epoch {
             0 if window.is_output => Claim::NextOfOutput,
+            0 if window.is_slow && window.needs_rebuild && window.chunk.is_some() => {
+                Claim::NextOfWaitingConsumer { is_closed: !rebuild.has_fetch(epoch) }
+            }
             distance if window.is_slow && !window.is_output => {
-                let is_kept = rebuild.has_fetch(epoch) || (distance == 0 && window.needs_rebuild);
-                is_kept.then_some(Claim::OfSlowConsumer(distance))?
+                rebuild.has_fetch(epoch).then_some(Claim::OfSlowConsumer(distance))?
             }
             0 if window.needs_rebuild => Claim::NextAfterFailedRead(window.failed_at),
             0 => Claim::NextOfStream,

@@ -209,6 +209,54 @@ fn failed_read_beside_a_paused_output_is_decoded_on_disk_or_reported_unavailable
 }
 
 #[test]
+fn slow_consumer_whose_read_fails_takes_the_memory_of_a_stuck_one() {
+    const SYMBOL_BYTES: u64 = 256 << 10;
+    let (stuck_stream, slow_stream) = (StreamId(1), StreamId(2));
+    let config = Config { decode_budget_bytes: 1024 * SYMBOL_BYTES, ..create_config() };
+    let inventory = Inventory { raw_heights: create_set(50..51), ..create_saved_inventory(2) };
+    let mut stored = create_stored_state(101, inventory);
+    stored.epochs.truncate(2);
+    stored.epochs[1].last_height = 100;
+    let map = SymbolMap { symbol_bytes: SYMBOL_BYTES, first_height: 1, block_symbols: vec![0..8; 100] };
+    let mut node = Protocol::new(get_clocks(Duration::ZERO), config, stored);
+    let mut events = vec![
+        Event::StreamOpened { stream: stuck_stream, heights: 0..1 },
+        Event::StreamOpened { stream: slow_stream, heights: 50..60 },
+    ];
+    for now in (0..Duration::from_secs(90).div_duration_f64(STEP) as u32).map(|step| STEP * step) {
+        // The raw block takes 5 s. No peer supplies a droplet, so the partial read of the next one fails.
+        if now == Duration::from_secs(5) {
+            events.push(Event::Outcome(Outcome::Delivered {
+                stream: slow_stream,
+                next_height: 51,
+                result: Ok(()),
+            }));
+        }
+        events.drain(..).for_each(|event| node.handle_event(get_clocks(now), event));
+        while let Some(action) = node.poll_action(get_clocks(now)) {
+            let outcome = match action {
+                Action::Run(Job::Deliver { stream, heights, .. }) if heights.start == 51 => {
+                    return assert_eq!(stream, slow_stream);
+                }
+                Action::Run(Job::OpenDecoder { epoch, .. }) => {
+                    let decoder =
+                        OpenedDecoder { symbol_bytes: SYMBOL_BYTES, known_symbols: (0..1024).collect() };
+                    Some(Outcome::DecoderOpened { epoch, result: Ok(decoder) })
+                }
+                Action::Run(Job::CloseDecoder(epoch)) => Some(Outcome::DecoderClosed(epoch)),
+                Action::Run(Job::Read(ReadJob::Open(epoch))) => {
+                    Some(Outcome::Read(ReadOutcome::Opened { epoch, result: Ok(map.clone()) }))
+                }
+                Action::Run(Job::Read(job)) => execute_read_job(job, SYMBOL_BYTES),
+                _ => None,
+            };
+            events.extend(outcome.map(Event::Outcome));
+        }
+    }
+    panic!("height 51 was not delivered within 90 s");
+}
+
+#[test]
 fn paused_output_stops_no_audit_with_memory_for_one_epoch() {
     let mut network = Network::with_config(EPOCH_COUNT, create_saved_inventory(EPOCH_COUNT), |config| {
         config.decode_budget_bytes = config.coding.epoch_bytes;
