@@ -158,3 +158,22 @@ such writes fail, so a crash loses no slice of an epoch that the output has.
 A missing slice also waits for a stream that is about to rebuild its epoch, if that stream is fewer epochs away than remain up to the tip.
 
 The number of open streams and reads is [limited](../docs/http-api.md#limits), in the library too.
+
+### At full size
+
+`reads-in-rejoin` at its full size has 1,024 symbols, 360 holders and 120 readers, each of which reads about once a minute. Its 300 s did not end
+within 22 minutes of one core. These runs are its first 45 s (84 reads, all cold), one each. `experiments/congested-reads.patch` has the switches.
+
+| Variant | p50, s | Failed at 30 s | Median ratio | Quarter size, seeds 8 and 9: p50; slowest, s |
+| --- | --- | --- | --- | --- |
+| A liar's other droplets are discarded at its first lie: **chosen** | 17.6 | 14 | 11.5 | 8.5, 11.1; 16.0, 15.9 |
+| Also a probe of slot 0 at each fast unproven holder, a cost for a second request at one holder, and more weight on a proven holder's speed | 15.7 | 8 | 13.0 | 9.6, 9.9; 16.8, 19.8 |
+| Also four plans at once, with up to 110 requests (at quarter size: three and 80, without the weights) | 16.2 | 11 | 23.1 | 8.1, 10.9; 17.2, 19.5 |
+
+The targets are missed, and neither design gains more than the noise. A trace of one cold read shows why. The honest uplinks are 95% busy. A
+response starts after about 1 s, but then shares its uplink with the joiners' responses, and ends after 1 to 6 s where the link alone would take
+0.3 s. A plan needs all of its 20 to 40 droplets, so a round lasts as long as the slowest of them. A third of the new holders lie or are silent, which
+takes further rounds: the reader had dialed about 90 holders and met 18 lies in its first 6 s. More plans only add to the same load.
+
+No schedule of the reader changes the time of a started response. What remains is on the holder, which could pause its other sockets for a read.
+Any client can claim to read, so that needs a bounded share, like the [tiers](serving-tiers.md).

@@ -73,3 +73,20 @@ scheduler's alone. With that policy and an intermediate scheduler, the first thr
 - A peer that drips ever slower always seems to need a few more seconds. While the others' speeds date from an overload, it is
   replaced late: some recovery seeds take 78 s.
 - A joiner's CPU profile in a stampede is flat. The scheduler is about an eighth of it; system calls, page faults and allocation are more.
+
+## Spooling the lookahead
+
+In `many-slow-holders`, the rate is the decode budget of about 730 MB over the 1 s for which an epoch keeps its memory, and the link is 40% idle.
+The target of 19 s needs 1.08 GB/s after the first 4 s. `experiments/spooled-lookahead.patch` opens further epochs whose droplets go to the scratch
+file, requests them only from slow holders, and promotes each when memory is free. It has only the protocol's side. Simulated, one run each:
+
+| Design | 6.5 GB, s | The whole 16.2 GB, s |
+| --- | --- | --- |
+| In memory: **kept** | 14.7 | 26.9 |
+| Half the deadline, twice the cost of latency, and earlier hedges | 20.4 | |
+| 3 spooling epochs, 100 MB for their responses, holders above 0.4 s | 13.3 | |
+| 4 spooling epochs, 200 MB, holders above 0.25 s | 12.1 | 22.4 |
+
+The target is missed with both. A slow response needs its buffer for as long as it arrives, so the spool takes a quarter of the memory that it is
+meant to relieve. It also writes 23% of history to the disk, which is 3.3 TB of a 14 TB rebuild at 0.2 GB/s, and the simulator charges nothing for that.
+`--memory-limit 4GiB` takes 18 s with no write, so the spool is not built.

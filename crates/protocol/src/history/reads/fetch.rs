@@ -149,6 +149,13 @@ impl SymbolFetch {
         if is_correct { self.progress_at = now } else { self.is_plan_valid = false }
     }
 
+    /// Discards the other droplets of a holder that has sent a false one, so that no plan waits to verify them.
+    pub(super) fn discard_responses(&mut self, liar: ConnectionId) {
+        self.attempts.retain(|attempt| {
+            attempt.request.is_some() || attempt.sender.is_none_or(|sender| sender.0 != liar)
+        });
+    }
+
     /// Ends the request `id`, with `payload` if it was answered.
     pub(super) fn handle_response(&mut self, id: RequestId, payload: Option<Buffer>) {
         let Some(index) = self.attempts.iter().position(|attempt| attempt.request == Some(id)) else {

@@ -129,6 +129,7 @@ impl Reads {
                 source.inspect(|&source| fetcher.credit_peer(peering, source, session.map.symbol_bytes));
             }
             (Ok(false), Some(source)) => {
+                session.fetch.iter_mut().for_each(|fetch| fetch.discard_responses(source));
                 fetcher.blame_droplet_sender(node, peering, actions, source, epoch, droplet)
             }
             (Ok(false), None) => {
