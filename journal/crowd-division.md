@@ -27,7 +27,7 @@ verified symbols at 8 times the holders' rate. Outside one, no request is taken 
 
 ## Open
 
-The last of 20 joiners takes 74.7 s and the median 58.6; on seed 1, 56.2 and 52.5. The target of 50 s is missed. In traces from before
+[The pool](droplet-pool.md) has the later changes to the division, and today's figures. The last of 20 joiners takes 74.7 s and the median 58.6; on seed 1, 56.2 and 52.5. The target of 50 s is missed. In traces from before
 the last change of the serving policy, a third of the holders started about 20 copies of their first droplet at once. Those cannot be
 cancelled, take 20 to 40 s, and delay the announcement of load until 12 s. The peel needs those holders' other droplets.
 
@@ -46,5 +46,4 @@ that late droplets are replaced too early, was wrong.
 | 2 s instead of 1 | 11.8 to 13.5 | 1.14 to 1.17 |
 | 4 s, and none that has arrived: **chosen** | 11.6 to 12.2 | 1.13 to 1.15 |
 
-Pooled droplets are not built. Only verified bytes may be served, so they need a rebuild that fetches manifests and droplet hashes. In a
-trace of `crowd.toml`, two joiners finished at 46 s and closed their decoders, while the others waited until 61 s for the slowest holders.
+In a trace of `crowd.toml`, two joiners finished at 46 s and closed their decoders, while the others waited until 61 s for the slowest holders.

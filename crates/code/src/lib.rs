@@ -20,6 +20,7 @@ mod packing;
 mod parameters;
 mod peel;
 mod prng;
+mod proven;
 mod sample;
 mod soliton;
 mod solve;
@@ -53,6 +54,7 @@ pub use parameters::{
     get_promised_block_bytes, validate_coding,
 };
 pub use peel::{DropletIndex, PeelGraph, Plan, PlanStep};
+pub use proven::ProvenDroplet;
 pub use sample::DropletSample;
 pub use symbol::{SymbolVerifier, VerifiedSymbol};
 pub use xor::xor_into;

@@ -111,6 +111,18 @@ fn create_vectors() -> Vec<(Control, &'static str)> {
         (Control::Refuse { id: ID, refusal: Refusal::Busy { retry_after_ms: 100 } }, "04 07 00 64"),
         (Control::Echo { id: ID }, "06 07"),
         (Control::EchoReply { id: ID, received_at_ms: 300 }, "07 07 ac02"),
+        (
+            create_request(Request::ProvenDroplet { epoch: 2, droplet, is_forwarded: true }),
+            "02 07 0f 02 ac02 0b 01",
+        ),
+        (
+            Control::Droplets(cistern_protocol::DropletOffer {
+                epoch: 2,
+                droplets: vec![droplet],
+                arriving: vec![],
+            }),
+            "0c 02 01 ac02 0b 00",
+        ),
         (Control::Symbols(SymbolOffer { epoch: 2, bitmap: vec![0x81, 0] }), "08 02 02 8100"),
         (
             create_request(Request::Droplet { epoch: 2, droplet: DropletId::new_symbol(3) }),

@@ -167,6 +167,12 @@ impl Store {
 
     /// Returns `None` if the data is not held or the request exceeds a limit.
     pub fn read_response(&self, chain: &Chain, request: &Request) -> Option<Payload> {
+        if let Request::ProvenDroplet { epoch, droplet, .. } = *request {
+            let payload = self.read_response(chain, &Request::Droplet { epoch, droplet });
+            return payload
+                .filter(|_| droplet.slot < SLICE_DROPLET_COUNT)
+                .map(crate::executor::pool::append_proof);
+        }
         let payload = self.read_true_response(chain, request)?;
         match request {
             Request::Droplet { epoch, .. }
@@ -225,6 +231,7 @@ impl Store {
             Request::ArchivedShard { .. } => None,
             // Only `cistern verify` asks for it, and no scenario runs that.
             Request::DropletSample { .. } => None,
+            Request::ProvenDroplet { .. } => unreachable!("`read_response` reads its droplet"),
             &Request::DropletRange { epoch, droplet, ref range } => find_epoch(epoch, droplet)
                 .filter(|epoch| !range.is_empty() && range.end <= epoch.get_real_symbol_bytes())
                 .map(|epoch| epoch.encode_sample(droplet, range)),

@@ -18,6 +18,8 @@ pub enum Traffic {
     OldBodies,
     /// Droplets.
     Droplets,
+    /// Droplets that one joiner has forwarded to another.
+    PooledDroplets,
     /// Decoded symbols.
     Symbols,
     /// Parts of droplets, which prove that a peer holds them.
@@ -41,7 +43,8 @@ impl Traffic {
             Request::Bodies { heights } => classify_body(heights.start),
             Request::BodyPiece { height, .. } => classify_body(*height),
             Request::Droplet { droplet, .. } if droplet.get_symbol().is_some() => Self::Symbols,
-            Request::Droplet { .. } => Self::Droplets,
+            Request::ProvenDroplet { is_forwarded: true, .. } => Self::PooledDroplets,
+            Request::Droplet { .. } | Request::ProvenDroplet { .. } => Self::Droplets,
             Request::DropletRange { .. } => Self::Samples,
             _ => Self::Metadata,
         }

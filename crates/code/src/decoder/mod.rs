@@ -185,6 +185,20 @@ impl Decoder {
         self.retained.iter().flatten().count()
     }
 
+    /// Returns the payload of a retained droplet `id` whose source passes `is_accepted`, if it is unchanged and in memory.
+    pub fn find_retained_payload(
+        &self,
+        id: DropletId,
+        is_accepted: impl Fn(SourceId) -> bool,
+    ) -> Option<&[u8]> {
+        let droplet =
+            self.retained.iter().flatten().find(|droplet| droplet.id == id && is_accepted(droplet.source))?;
+        match &droplet.payload {
+            Payload::Resident(buffer) if droplet.neighbors == self.graph.get_neighbors(id) => Some(buffer),
+            _ => None,
+        }
+    }
+
     /// Runs `step` and peels, unless the decoder has failed. Returns the events.
     fn run_step(
         &mut self,

@@ -8,7 +8,7 @@ use cistern_code::{
 use cistern_protocol::CopyId;
 
 use super::context::{Context, HostError};
-use super::manifests::{ManifestFault, verify_manifest};
+use super::manifests::{ManifestFault, load_manifest};
 
 pub(super) struct CopyVerifier {
     id: CopyId,
@@ -21,14 +21,7 @@ impl CopyVerifier {
     /// Checks a holder's `droplet_hashes` against the stored manifest.
     pub(super) fn new(context: &Context, id: CopyId, droplet_hashes: &[u8]) -> Result<Self, ManifestFault> {
         let epoch = id.epoch;
-        let manifest = match context.store.read_manifest(epoch)? {
-            // The holder did not supply the manifest, so a failure of this check must not blame it.
-            Some(stored) => verify_manifest(context, epoch, stored)
-                .map_err(|fault| ManifestFault::Stored(fault.into()))?,
-            None => {
-                context.store.read_key_manifest(epoch)?.ok_or(ManifestFault::MissingManifest { epoch })?
-            }
-        };
+        let manifest = load_manifest(context, epoch)?;
         let hashes =
             manifest.verify_slice(id.slice, droplet_hashes).map_err(|error| match manifest.get_keys() {
                 [] => error.into(),

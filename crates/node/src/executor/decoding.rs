@@ -19,6 +19,7 @@ use rustc_hash::FxHashMap;
 
 use super::context::{Context, HostError};
 use super::output::OutputPiece;
+use super::pool::DropletProofs;
 use super::scratch::ScratchFile;
 use crate::encoding::compare_samples;
 use crate::worker::{MAX_DECODER_THREAD_COUNT, Worker};
@@ -66,6 +67,7 @@ pub(super) struct EpochDecoder {
     scratch: Arc<ScratchFile>,
     /// Keeps the decoder within the size of its epoch, which is the memory that the protocol reserves.
     max_resident_count: usize,
+    pub(super) proofs: DropletProofs,
 }
 
 impl EpochDecoder {
@@ -98,7 +100,7 @@ impl EpochDecoder {
                 &context.pool,
             ));
         }
-        Ok(Self { layout, decoder, slice, scratch, max_resident_count })
+        Ok(Self { layout, decoder, slice, scratch, max_resident_count, proofs: DropletProofs::default() })
     }
 
     /// Adds the symbols that the stored raw bodies fill.
@@ -132,6 +134,10 @@ impl EpochDecoder {
         self.decoder.get_known_symbol(index)
     }
 
+    pub(super) fn find_pooled_droplet(&self, droplet: DropletId) -> Option<cistern_code::ProvenDroplet<'_>> {
+        self.proofs.find_droplet(&self.decoder, droplet)
+    }
+
     /// Returns whether every body is verified and no slice write will record that.
     pub(super) fn needs_verified_mark(&self) -> bool {
         self.slice.is_none() && self.decoder.is_complete()
@@ -141,11 +147,11 @@ impl EpochDecoder {
         &mut self,
         droplet: DropletId,
         source: SourceId,
-        payload: Buffer,
+        payload: &[u8],
     ) -> Vec<DecodeEvent> {
         // Receiving straight into the partition would put its page faults on the I/O thread, which is the
         // bottleneck (`journal/fast-path.md`).
-        let events = self.decoder.add_droplet_copy(droplet, source, &payload);
+        let events = self.decoder.add_droplet_copy(droplet, source, payload);
         // Without its headers, a true symbol is refused too, and the events would blame an honest source.
         if self.layout.check_headers().is_ok() { events } else { Vec::new() }
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cistern_code::{DropletId, SliceId, SolveResult, VerifiedDroplet};
-use cistern_protocol::{BlockOrigin, Job, JobError, LocalError, Outcome, Request, StreamId};
+use cistern_protocol::{BlockOrigin, Job, JobError, LocalError, Outcome, Refusal, Request, StreamId};
 
 use super::block_error::BlockError;
 use super::chain;
@@ -67,11 +67,20 @@ impl Executor {
                 self.spawn_decoder_job(epoch, move |context, decoders| {
                     let events = decoders
                         .get_mut(&epoch)
-                        .map(|decoder| decoder.add_droplet(droplet, source.0, payload));
-                    if let Some(Err(error)) = decoders.get(&epoch).map(EpochDecoder::check_scratch) {
-                        context.report_outcome(Outcome::DecoderFailed(epoch, LocalError(error.to_string())));
-                    }
+                        .map(|decoder| decoder.add_droplet(droplet, source.0, &payload));
+                    report_decoder_failure(context, decoders, epoch);
                     Outcome::Decoded { epoch, droplet, source, events: events.unwrap_or_default() }
+                })
+            }
+            Job::DecodeProven { epoch, droplet, source, payload } => {
+                self.spawn_decoder_job(epoch, move |context, decoders| {
+                    let result = decoders.get_mut(&epoch).map_or(Ok(Vec::new()), |decoder| {
+                        let payload =
+                            decoder.proofs.verify_response(context, (epoch, droplet), source, &payload)?;
+                        Ok(decoder.add_droplet(droplet, source.0, payload))
+                    });
+                    report_decoder_failure(context, decoders, epoch);
+                    Outcome::ProvenDecoded { epoch, droplet, source, result }
                 })
             }
             Job::Solve { epoch, offers } => self.spawn_decoder_job(epoch, move |context, decoders| {
@@ -139,6 +148,19 @@ impl Executor {
                     context.report_outcome(Outcome::Served { connection, id, result });
                 })
             }
+            Job::Serve {
+                connection,
+                id,
+                request: Request::ProvenDroplet { epoch, droplet, is_forwarded: true },
+                ..
+            } => self.decode_workers.spawn_task(&self.context, epoch, move |context, decoders| {
+                // An offered droplet is missing if it was peeled since. `Unavailable` would make this node a suspect.
+                let proven = decoders.get(&epoch).and_then(|decoder| decoder.find_pooled_droplet(droplet));
+                let result = proven
+                    .map(|proven| proven.encode(&context.pool))
+                    .ok_or(Refusal::Busy { retry_after_ms: 0 });
+                context.report_outcome(Outcome::Served { connection, id, result });
+            }),
             Job::Serve { connection, id, request, group, is_client_leaving } => {
                 let archive = self.context.archive.as_ref();
                 let result = archive.and_then(|server| server.serve_request(&self.context, group, &request));
@@ -297,6 +319,12 @@ fn get_decoder(decoders: &mut DecoderTable, epoch: u64) -> Result<&mut EpochDeco
 fn finish_peer_job<T>(context: &Context, result: Result<T, BlockError>) -> Result<T, JobError> {
     context.publish_changes();
     Ok(result?)
+}
+
+fn report_decoder_failure(context: &Context, decoders: &DecoderTable, epoch: u64) {
+    if let Some(Err(error)) = decoders.get(&epoch).map(EpochDecoder::check_scratch) {
+        context.report_outcome(Outcome::DecoderFailed(epoch, LocalError(error.to_string())));
+    }
 }
 
 fn finish_slice(

@@ -179,6 +179,17 @@ pub(super) fn verify_manifest(
     Ok(VerifiedManifest::verify(&context.genesis, summary, &validators, manifest)?)
 }
 
+/// Returns the stored manifest of the validators, or else that of the manifest keys.
+pub(super) fn load_manifest(context: &Context, epoch: u64) -> Result<VerifiedManifest, ManifestFault> {
+    match context.store.read_manifest(epoch)? {
+        // No peer has supplied it for this job, so a failure of this check must blame none.
+        Some(stored) => {
+            verify_manifest(context, epoch, stored).map_err(|fault| ManifestFault::Stored(fault.into()))
+        }
+        None => context.store.read_key_manifest(epoch)?.ok_or(ManifestFault::MissingManifest { epoch }),
+    }
+}
+
 fn store_manifest(context: &Context, epoch: u64, payload: &[u8]) -> Result<(), ManifestFault> {
     Ok(context.store.write_manifest(&verify_manifest(context, epoch, Manifest::parse(payload)?)?)?)
 }

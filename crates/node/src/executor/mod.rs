@@ -35,6 +35,7 @@ mod manifest_keys;
 mod manifests;
 mod output;
 mod pieces;
+mod pool;
 mod proof;
 mod reads;
 mod schedule;

@@ -142,6 +142,9 @@ pub(super) fn read_response(context: &Context, request: Request) -> ReadResult {
                 )
             }))
         }
+        Request::ProvenDroplet { epoch, droplet, .. } => {
+            super::pool::read_proven_droplet(context, epoch, droplet)
+        }
         Request::RepairList { epoch } => {
             Ok(Some(encode_repair_list(context.store.read_droplet_ids(epoch)?).into()))
         }

@@ -71,6 +71,8 @@ pub(crate) struct Peer {
     pub(crate) is_temporary: bool,
     /// Whether it copies slices without their bodies, so that its lack of those says nothing about the network.
     pub(crate) has_storage_role: bool,
+    /// Whether it proves its droplets, and pools those of a rebuild.
+    pub(crate) has_pool_capability: bool,
     pub(crate) group: ClientGroup,
     pub(crate) connected_at: Duration,
     /// The size of its verified responses.
@@ -326,6 +328,7 @@ impl Peers {
             info,
             is_temporary: false,
             has_storage_role: false,
+            has_pool_capability: false,
             group,
             connected_at: now,
             supplied_bytes: 0,

@@ -110,6 +110,7 @@ impl Peering {
                 | RAW_WINDOW_CAPABILITY
                 | TEMPORARY_PEERS_CAPABILITY
                 | if self.is_leaving { DRAIN_CAPABILITY | TEMPORARY_PEER_FLAG } else { 0 }
+                | super::POOLED_DROPLETS_CAPABILITY
                 | super::DROPLET_SAMPLES_CAPABILITY
                 | if self.config.has_storage_role { super::STORAGE_ROLE_FLAG } else { 0 }
                 | if self.config.is_temporary || self.is_upload_paused() { TEMPORARY_PEER_FLAG } else { 0 },

@@ -129,6 +129,8 @@ impl Protocol {
                     fetcher.peers.insert(node.get_time(), connection, info, address_lie_count);
                     if let Some(peer) = fetcher.peers.get_mut(connection) {
                         peer.is_temporary = peering.is_temporary(connection);
+                        peer.has_pool_capability =
+                            peering.has_capability(connection, crate::peers::POOLED_DROPLETS_CAPABILITY);
                         peer.has_storage_role =
                             peering.has_capability(connection, crate::peers::STORAGE_ROLE_FLAG);
                     }
@@ -168,12 +170,16 @@ impl Protocol {
             Control::Request { id, request } => {
                 self.rebuild.note_request(&request);
                 // The announced load follows the competition for the uplink.
-                if matches!(request, Request::Droplet { .. }) || self.serving.has_bulk_backlog() {
+                if matches!(request, Request::Droplet { .. } | Request::ProvenDroplet { .. })
+                    || self.serving.has_bulk_backlog()
+                {
                     self.schedule.request_review();
                 }
                 // After a seal every node dials hundreds of holders, which must not evict a joiner.
                 let is_syncing = fetcher.peers.get(connection).is_some_and(|peer| peer.is_syncing());
-                if (is_syncing || matches!(request, Request::Droplet { .. })) && !id.is_background() {
+                if (is_syncing || matches!(request, Request::Droplet { .. } | Request::ProvenDroplet { .. }))
+                    && !id.is_background()
+                {
                     peering.note_client(connection);
                 }
                 if let Some(peer) = fetcher.peers.get(connection) {
@@ -206,6 +212,7 @@ impl Protocol {
                 self.serving.handle_echo_reply(now.monotonic, (connection, id), received_at_ms, actions)
             }
             Control::Symbols(offer) => self.rebuild.handle_offer(fetcher, connection, &offer),
+            Control::Droplets(offer) => self.rebuild.handle_droplet_offer(node, fetcher, connection, offer),
             Control::RawWindow(heights) => {
                 if let Some(peer) = fetcher.peers.get_mut(connection) {
                     peer.window_heights = heights;
@@ -391,6 +398,12 @@ impl Protocol {
                     (source, droplet),
                     &events,
                 );
+            }
+            Outcome::ProvenDecoded { epoch, droplet, source, result } => {
+                let source = (source, droplet);
+                let events =
+                    self.rebuild.handle_proof(node, peering, fetcher, actions, epoch, source, result);
+                self.rebuild.handle_decoded(node, peering, fetcher, actions, epoch, source, &events);
             }
             Outcome::Solved { epoch, result } => {
                 self.rebuild.handle_solved(node, peering, fetcher, actions, epoch, result)

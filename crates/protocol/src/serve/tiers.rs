@@ -40,7 +40,7 @@ pub(crate) struct Standing {
 impl Standing {
     pub(crate) fn new(now: Duration, peer: &Peer, request: &Request) -> Self {
         let stores_data = match *request {
-            Request::Droplet { epoch, .. } => peer.has_slice(epoch),
+            Request::Droplet { epoch, .. } | Request::ProvenDroplet { epoch, .. } => peer.has_slice(epoch),
             Request::Bodies { heights: Range { start: height, .. } } | Request::BodyPiece { height, .. } => {
                 peer.announcement.raw_heights.contains(&height)
             }

@@ -101,11 +101,7 @@ pub(crate) fn record_mismatch(
     copy: CopyId,
     slot: Option<u32>,
 ) {
-    if !fetcher.peers.may_have_key_copy(source, copy.epoch)
-        && let Some(peer) = fetcher.peers.find_sender(source).cloned()
-    {
-        push_bounded(&mut fetcher.blame.mismatches, Mismatch { peer, copy, slot });
-    }
+    await_mismatch_check(fetcher, source, copy, slot);
     drop_source(
         node,
         peering,
@@ -114,6 +110,20 @@ pub(crate) fn record_mismatch(
         source,
         &format!("differs from the manifest of epoch {}", copy.epoch),
     );
+}
+
+/// Records a difference from a manifest for [`ban_mismatched_sources`], unless `source` may have copied its slice.
+pub(crate) fn await_mismatch_check(
+    fetcher: &mut Fetcher,
+    source: ConnectionId,
+    copy: CopyId,
+    slot: Option<u32>,
+) {
+    if !fetcher.peers.may_have_key_copy(source, copy.epoch)
+        && let Some(peer) = fetcher.peers.find_sender(source).cloned()
+    {
+        push_bounded(&mut fetcher.blame.mismatches, Mismatch { peer, copy, slot });
+    }
 }
 
 /// Bans the sources that differed from what the headers have now confirmed: one `slot` of `copy`, or all of it.
@@ -135,7 +145,7 @@ pub(crate) fn ban_mismatched_sources(
     });
 }
 
-fn drop_source(
+pub(crate) fn drop_source(
     node: &NodeState,
     peering: &mut Peering,
     fetcher: &mut Fetcher,

@@ -104,6 +104,18 @@ pub enum Job {
         /// The response.
         payload: Buffer,
     },
+    /// Like [`Job::Decode`] for the response to a [`Request::ProvenDroplet`], if the stored manifest verifies it. The
+    /// decoder then serves it for as long as it retains it. Gives [`Outcome::ProvenDecoded`].
+    DecodeProven {
+        /// The epoch's index.
+        epoch: u64,
+        /// The droplet that was requested.
+        droplet: DropletId,
+        /// The sender.
+        source: ConnectionId,
+        /// The response.
+        payload: Buffer,
+    },
     /// Continue an open decoder past a stalled peel. Gives [`Outcome::Solved`].
     Solve {
         /// The epoch's index.
@@ -240,6 +252,13 @@ pub enum Outcome {
     DecoderOpened { epoch: u64, result: Result<OpenedDecoder, LocalError> },
     /// Answers [`Job::Decode`]. A `SourceId` is the number in a [`ConnectionId`].
     Decoded { epoch: u64, droplet: DropletId, source: ConnectionId, events: Vec<DecodeEvent> },
+    /// Answers [`Job::DecodeProven`]. Only a response that contradicts itself is a [`JobError::Lie`].
+    ProvenDecoded {
+        epoch: u64,
+        droplet: DropletId,
+        source: ConnectionId,
+        result: Result<Vec<DecodeEvent>, JobError>,
+    },
     /// Answers [`Job::Solve`]. It fails if the droplets that the solver needs would not fit in memory or on disk.
     Solved { epoch: u64, result: Result<SolveResult, LocalError> },
     /// Answers [`Job::CloseDecoder`], once its memory is free.

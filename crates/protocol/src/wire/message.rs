@@ -118,6 +118,19 @@ pub enum Control {
     /// The further heights that the sender holds raw, and does not take for unsaved. It replaces the previous ones from
     /// the next announcement on, and proves nothing.
     RawWindow(#[serde(deserialize_with = "crate::wire::deserialize_range_set")] RangeSet<u64>),
+    /// Adds to the sender's offers for the same epoch, and asks for the receiver's. It needs `POOLED_DROPLETS_CAPABILITY`.
+    Droplets(DropletOffer),
+}
+
+/// The droplets that a rebuilding node has verified against a manifest, and cannot peel yet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DropletOffer {
+    /// The epoch's index.
+    pub epoch: u64,
+    /// Each can be requested as a forwarded [`Request::ProvenDroplet`].
+    pub droplets: Vec<DropletId>,
+    /// Those that holders are sending to it now. They replace the previous ones.
+    pub arriving: Vec<DropletId>,
 }
 
 /// The symbols that a rebuilding node has verified. Each can be requested as [`DropletId::new_symbol`].
@@ -224,6 +237,15 @@ pub enum Request {
         interval: u64,
         /// The client's slice id.
         slice: SliceId,
+    },
+    /// An encoded `ProvenDroplet`, which a manifest verifies. Only a peer with `POOLED_DROPLETS_CAPABILITY` gets this.
+    ProvenDroplet {
+        /// The epoch's index.
+        epoch: u64,
+        /// The droplet.
+        droplet: DropletId,
+        /// Whether it is from the server's [`DropletOffer`], for which only a manifest vouches, and not from its slice.
+        is_forwarded: bool,
     },
 }
 

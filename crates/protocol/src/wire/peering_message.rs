@@ -47,6 +47,9 @@ pub const STANDING_REQUESTS_CAPABILITY: u64 = 1 << 13;
 /// The bit of [`Hello::capabilities`] for a sender that dials again later if a full node refuses it.
 pub const INBOUND_LEASES_CAPABILITY: u64 = 1 << 14;
 
+/// The bit of [`Hello::capabilities`] for `Request::ProvenDroplet` and [`Control::Droplets`](crate::Control::Droplets).
+pub const POOLED_DROPLETS_CAPABILITY: u64 = 1 << 15;
+
 /// The bit of [`Hello::capabilities`] for `Request::DropletSample`.
 pub const DROPLET_SAMPLES_CAPABILITY: u64 = 1 << 20;
 

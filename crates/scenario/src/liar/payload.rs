@@ -1,6 +1,6 @@
 //! False payloads: `corrupt`, `collude` and `mislabel`.
 
-use cistern_code::{SymbolIndex, xor_into};
+use cistern_code::{DROPLET_HASHES_BYTES, SymbolIndex, hash_droplets, xor_into};
 use cistern_protocol::Request;
 use rand::{Rng, RngExt};
 
@@ -31,6 +31,19 @@ pub(super) fn corrupt_payload(payload: &mut Vec<u8>, rng: &mut impl Rng) {
         _ => rng.random_range(..length),
     };
     payload[offset] ^= 1 << rng.random_range(0..8);
+}
+
+/// Like [`corrupt_payload`], and lists the hash of the false droplet in `slot`, so that only a manifest refutes it.
+pub(super) fn corrupt_proven_droplet(response: &mut Vec<u8>, slot: u32, rng: &mut impl Rng) {
+    corrupt_payload(response, rng);
+    if let Some((droplet, hashes)) = response.split_last_chunk_mut::<DROPLET_HASHES_BYTES>() {
+        let hash = hash_droplets(&[&*droplet]);
+        hashes
+            .chunks_mut(hash.len())
+            .nth(slot as usize)
+            .into_iter()
+            .for_each(|listed| listed.copy_from_slice(&hash));
+    }
 }
 
 /// XORs the group's error for each of `symbols` into a droplet of `epoch`.

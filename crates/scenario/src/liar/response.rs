@@ -76,13 +76,19 @@ impl Session {
     fn falsify_payload(&mut self, lie: Lie, request: &Request, payload: &mut Vec<u8>) {
         let liar = &self.liar;
         match (lie, request) {
+            (Lie::Corrupt, &Request::ProvenDroplet { droplet, .. }) => {
+                payload::corrupt_proven_droplet(payload, droplet.slot, &mut self.rng)
+            }
             (Lie::Corrupt, _) => payload::corrupt_payload(payload, &mut self.rng),
             (Lie::Mislabel | Lie::Duplicate, _) => liar.served.lock().replace_payload(request, payload),
             (
                 Lie::Certificate(forgery),
                 Request::CertificateIndex { .. } | Request::CertificateShards { .. },
             ) => liar.environment.forge_certificates(forgery, request, payload),
-            (Lie::Collude(mode), &Request::Droplet { epoch, droplet }) => {
+            (
+                Lie::Collude(mode),
+                &(Request::Droplet { epoch, droplet } | Request::ProvenDroplet { epoch, droplet, .. }),
+            ) => {
                 let symbols = match mode {
                     ColludeMode::Cancel => vec![0],
                     ColludeMode::FalseEpoch => liar.graphs.get_neighbors(epoch, droplet).unwrap_or_default(),

@@ -6,8 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cistern_code::Buffer;
+use cistern_code::DropletId;
 use cistern_protocol::peers::{Hello, PeerRecord, PeeringMessage};
-use cistern_protocol::{Announcement, Control, Load, Message, Refusal, Request, RequestId, SymbolOffer};
+use cistern_protocol::{
+    Announcement, Control, DropletOffer, Load, Message, Refusal, Request, RequestId, SymbolOffer,
+};
 use rand::RngExt;
 
 use super::delivery::{Delivery, Timing};
@@ -90,6 +93,7 @@ impl Session {
             }
             // An offer shows which epoch the peer is rebuilding.
             Message::Control(Control::Symbols(offer)) => false_offer = self.claim_all_symbols(offer),
+            Message::Control(Control::Droplets(offer)) => false_offer = self.repeat_droplet_offer(offer),
             Message::Control(Control::Peering(message)) => {
                 self.observe_peering(message);
                 false_offer = self.renew_false_request(message);
@@ -243,6 +247,18 @@ impl Session {
         let is_withholding = self.iter_announcement_lies().any(|(lie, _)| matches!(lie, Lie::Withhold(_)));
         (is_withholding && bitmap != offer.bitmap).then(|| {
             Delivery::from_message(Message::Control(Control::Symbols(SymbolOffer { bitmap, ..*offer })))
+        })
+    }
+
+    /// A `withhold` liar claims the other droplets of each slice that arrives at its peer, as held and as arriving. It
+    /// ignores an offer of the same kind.
+    fn repeat_droplet_offer(&self, offer: &DropletOffer) -> Option<Delivery> {
+        let slices = offer.arriving.iter().map(|droplet| droplet.slice);
+        let droplets = Vec::from_iter(slices.flat_map(DropletId::list_slice));
+        let is_withholding = self.iter_announcement_lies().any(|(lie, _)| matches!(lie, Lie::Withhold(_)));
+        (is_withholding && !droplets.is_empty() && offer.droplets != offer.arriving).then(|| {
+            let offer = DropletOffer { epoch: offer.epoch, arriving: droplets.clone(), droplets };
+            Delivery::from_message(Message::Control(Control::Droplets(offer)))
         })
     }
 

@@ -37,9 +37,12 @@ pub(super) fn get_request_class(request: Option<&Request>) -> RequestClass {
             | Request::ArchivedShard { .. },
         ) => RequestClass::Headers,
         Some(Request::Bodies { .. } | Request::BodyPiece { .. }) => RequestClass::Blocks,
-        Some(Request::Droplet { .. } | Request::DropletHashes { .. } | Request::RepairList { .. }) => {
-            RequestClass::Droplets
-        }
+        Some(
+            Request::Droplet { .. }
+            | Request::ProvenDroplet { .. }
+            | Request::DropletHashes { .. }
+            | Request::RepairList { .. },
+        ) => RequestClass::Droplets,
         Some(Request::DropletRange { .. } | Request::DropletSample { .. }) => RequestClass::Audits,
     }
 }
@@ -66,9 +69,11 @@ impl Liar {
         request: Option<&Request>,
     ) -> bool {
         let (epoch, droplet) = match request {
-            Some(&(Request::Droplet { epoch, droplet } | Request::DropletRange { epoch, droplet, .. })) => {
-                (Some(epoch), Some(droplet))
-            }
+            Some(
+                &(Request::Droplet { epoch, droplet }
+                | Request::ProvenDroplet { epoch, droplet, .. }
+                | Request::DropletRange { epoch, droplet, .. }),
+            ) => (Some(epoch), Some(droplet)),
             Some(Request::Headers { heights } | Request::Bodies { heights }) if behavior.epochs.is_some() => {
                 (self.graphs.find_epoch(heights.start), None)
             }

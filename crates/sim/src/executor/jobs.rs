@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use cistern_code::{BufferPool, DecodeEvent, Decoder, SliceId};
+use cistern_code::{BufferPool, DecodeEvent, Decoder, DropletId, SliceId, SourceId};
 use cistern_protocol::{
     BlockOrigin, CopyId, Job, JobError, LocalError, OpenedDecoder, Outcome, PieceMask, Refusal, Request,
     Sample,
@@ -11,6 +11,7 @@ use cistern_scenario::checks::ViolationKind;
 use rand::RngExt;
 
 use super::Executor;
+use super::pool::{append_proof, verify_proof};
 use crate::certificates::execute_certificate_job;
 use crate::counters::{Counter, Counters};
 use crate::observer::Observer;
@@ -90,16 +91,19 @@ impl Executor {
                 Outcome::DecoderOpened { epoch, result }
             }
             Job::Decode { epoch, droplet, source, payload } => {
-                let Payload { byte_count, content } = Payload::from_buffer(&payload);
-                let has_true_length = byte_count == chain.get_epoch(epoch).get_real_symbol_bytes();
-                let bytes = if has_true_length { content.to_le_bytes().to_vec() } else { Vec::new() };
-                let events = self
-                    .decoders
-                    .get_mut(&epoch)
-                    .map(|decoder| decoder.add_droplet(droplet, source.0, bytes.into()));
-                let events = events.unwrap_or_default();
-                self.record_decode_events(context, epoch, &events);
+                let events =
+                    self.decode_droplet(context, epoch, droplet, source.0, Payload::from_buffer(&payload));
                 Outcome::Decoded { epoch, droplet, source, events }
+            }
+            Job::DecodeProven { epoch, droplet, source, payload } => {
+                let result = disk.map_err(JobError::Local);
+                let result = result
+                    .and_then(|()| verify_proof(context, epoch, droplet, Payload::from_buffer(&payload)));
+                let result = result.map(|payload| {
+                    self.proven_sources.insert((epoch, droplet, source.0));
+                    self.decode_droplet(context, epoch, droplet, source.0, payload)
+                });
+                Outcome::ProvenDecoded { epoch, droplet, source, result }
             }
             Job::Solve { epoch, offers } => {
                 context.counters[Counter::SolveCount] += 1;
@@ -110,6 +114,7 @@ impl Executor {
             }
             Job::CloseDecoder(epoch) => {
                 self.decoders.remove(&epoch);
+                self.proven_sources.retain(|source| source.0 != epoch);
                 Outcome::DecoderClosed(epoch)
             }
             Job::StoreSlice { epoch, slice, origin } => {
@@ -208,6 +213,16 @@ impl Executor {
                         (symbol.map(|_| chain.get_epoch(epoch).encode_droplet(droplet)))
                             .ok_or(Refusal::Busy { retry_after_ms: 0 })
                     }
+                    Ok(()) if let Request::ProvenDroplet { epoch, droplet, is_forwarded: true } = request => {
+                        let is_proven = |source| self.proven_sources.contains(&(epoch, droplet, source));
+                        let payload = (self.decoders.get(&epoch))
+                            .and_then(|decoder| decoder.find_retained_payload(droplet, is_proven));
+                        let byte_count = chain.get_epoch(epoch).get_real_symbol_bytes();
+                        (payload.map(|payload| {
+                            append_proof(Payload { byte_count, ..Payload::from_buffer(payload) })
+                        }))
+                        .ok_or(Refusal::Busy { retry_after_ms: 0 })
+                    }
                     Ok(())
                         if let Request::BodyPiece { height, index } = request
                             && let Some(pieces) = self.partial_bodies.get(&height)
@@ -238,6 +253,23 @@ impl Executor {
                 return None;
             }
         })
+    }
+
+    fn decode_droplet(
+        &mut self,
+        context: &mut JobContext,
+        epoch: u64,
+        droplet: DropletId,
+        source: SourceId,
+        Payload { byte_count, content }: Payload,
+    ) -> Vec<DecodeEvent> {
+        let has_true_length = byte_count == context.world.chain.get_epoch(epoch).get_real_symbol_bytes();
+        let bytes = if has_true_length { content.to_le_bytes().to_vec() } else { Vec::new() };
+        let events =
+            self.decoders.get_mut(&epoch).map(|decoder| decoder.add_droplet(droplet, source, bytes.into()));
+        let events = events.unwrap_or_default();
+        self.record_decode_events(context, epoch, &events);
+        events
     }
 
     fn store_piece(

@@ -3,6 +3,7 @@
 //! A new [`Job`] variant needs an arm in `estimate_cost` below and one in `execute_job` in `jobs.rs`.
 
 mod jobs;
+pub mod pool;
 mod reads;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -43,6 +44,8 @@ pub struct Executor {
     free_at_ns: EnumMap<Worker, u64>,
     jobs: TimerQueue<Job>,
     decoders: BTreeMap<u64, Decoder>,
+    /// The droplets of each decoder that a manifest has verified, each with its sender.
+    proven_sources: BTreeSet<(u64, cistern_code::DropletId, cistern_code::SourceId)>,
     copies: CopyTable,
     archive: ArchiveServer,
     partial_bodies: BTreeMap<u64, PieceMask>,
@@ -60,6 +63,7 @@ impl Executor {
             free_at_ns: EnumMap::default(),
             jobs: TimerQueue::default(),
             decoders: BTreeMap::new(),
+            proven_sources: BTreeSet::new(),
             copies: CopyTable::default(),
             archive: ArchiveServer::new(),
             partial_bodies: BTreeMap::new(),
@@ -135,7 +139,9 @@ fn estimate_cost(chain: &Chain, job: &Job) -> (Worker, u64) {
         Job::OpenDecoder { .. } | Job::OpenDiskDecoder { .. } | Job::CloseDecoder(_) | Job::Read(_) => {
             (Worker::Decode, 0)
         }
-        Job::Decode { payload, .. } => (Worker::Decode, payload.len() as u64 / DECODE_BYTES_PER_NS),
+        Job::Decode { payload, .. } | Job::DecodeProven { payload, .. } => {
+            (Worker::Decode, payload.len() as u64 / DECODE_BYTES_PER_NS)
+        }
         Job::Solve { .. } => (Worker::Decode, 10 * MILLISECOND_NS),
         Job::StoreSlice { origin: BlockOrigin::Decoder(_), .. }
         | Job::StoreRepairDroplets { .. }

@@ -81,7 +81,7 @@ impl Endpoint {
         let counter = match request {
             Request::Headers { .. } => Counter::HeaderBytes,
             Request::Bodies { .. } | Request::BodyPiece { .. } => Counter::BodyBytes,
-            Request::Droplet { .. } => Counter::DropletBytes,
+            Request::Droplet { .. } | Request::ProvenDroplet { .. } => Counter::DropletBytes,
             _ => Counter::OtherPayloadBytes,
         };
         let traffic = Traffic::classify_request(world, request);

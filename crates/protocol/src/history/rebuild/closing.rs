@@ -15,6 +15,8 @@ const TOLERANCE_DIVISOR: u64 = 32;
 const MAX_FAILURE_DELAY: Duration = Duration::from_secs(150);
 /// The limit while a stream other than the output waits. That stream ends after a few further failures.
 const MAX_AWAITED_FAILURE_DELAY: Duration = Duration::from_secs(10);
+/// How long the last epoch of a rebuild keeps serving its symbols.
+const LINGER_TIME: Duration = Duration::from_secs(5);
 
 impl Rebuild {
     /// Closes the decoders that are not among `epochs`, that must start again, or that the first epoch displaces.
@@ -38,8 +40,16 @@ impl Rebuild {
         self.restarted.retain(|epoch, _| epochs.contains(epoch));
         let displaced_epoch =
             self.find_displaced_epoch(node, epochs).filter(|_| epochs.first() != disk_epoch.as_ref());
+        // The partners of a crowd would otherwise wait for the slowest holders, to get what this node has just discarded.
+        let is_lingering = |fetch: &EpochFetch| {
+            epochs.is_empty()
+                && fetch.is_complete()
+                && 2 * fetch.get_total_bytes() <= node.config.decode_budget_bytes
+                && self.holders.crowd.iter_partners().next().is_some()
+                && node.get_time() < fetch.progress_at + LINGER_TIME
+        };
         let is_unneeded = |fetch: &&EpochFetch| {
-            !epochs.contains(&fetch.epoch)
+            !epochs.contains(&fetch.epoch) && !is_lingering(fetch)
                 || displaced_epoch == Some(fetch.epoch)
                 || disk_epoch == Some(fetch.epoch) && !fetch.is_on_disk
         };
@@ -91,6 +101,7 @@ impl Rebuild {
     }
 
     pub(crate) fn handle_closed(&mut self, epoch: u64) {
+        self.forwarded.retain(|forwarded| forwarded.0 != epoch);
         if let Some(index) = self.closing.iter().position(|&(closing_epoch, _)| closing_epoch == epoch) {
             self.closing.remove(index);
         }

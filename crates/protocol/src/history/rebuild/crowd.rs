@@ -4,14 +4,15 @@
 //! agreement: a droplet that this node leaves to a partner may be left by that one to a third, but never in a circle.
 //! It needs no trust either, since it lasts only while verified symbols keep up with the rate that they had without it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cistern_code::{DropletId, SLICE_DROPLET_COUNT};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use super::fetch::EpochFetch;
+use super::fetch::{EpochFetch, Stage};
+use crate::fetch::PendingRequest;
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
 use crate::wire::ids::ConnectionId;
@@ -24,6 +25,8 @@ const PARTNER_TIMEOUT_S: f64 = 30.0;
 const EXPIRY_TIME_S: f64 = 100.0;
 /// The partners' speeds must sum to this multiple of that rate.
 const MIN_PARTNER_SPEEDUP: f64 = 8.0;
+/// Above this multiple, the crowd waits only for the holders, so it pays duplicates to keep them busy.
+const MIN_FAST_PARTNER_SPEEDUP: f64 = 32.0;
 /// A division ends when it has fallen this part of an epoch behind that rate, which takes at most `MAX_STALL_S` without
 /// symbols. A peel yields most of its symbols last.
 const MAX_DEFICIT_EPOCHS: f64 = 0.5;
@@ -32,6 +35,8 @@ const MAX_STALL_S: f64 = 60.0;
 const REPAYMENT_FRACTION: f64 = 0.1;
 /// A division ends after this long without a symbol in the last eighth of an epoch.
 const MAX_FINAL_WAIT: Duration = Duration::from_secs(1);
+/// A request whose response has not started after this long waits in its holder's queue.
+const MIN_QUEUED_S: f64 = 1.0;
 const BUCKET_COUNT: usize = 1021;
 
 #[derive(Debug, Default)]
@@ -44,6 +49,8 @@ pub(super) struct Crowd {
     bucket_partners: Vec<ConnectionId>,
     /// The new symbols a second from storing nodes, without a division.
     stored_rate: f64,
+    /// The symbols a second that the partners could supply.
+    partner_rate: f64,
     /// The symbols by which divisions have fallen behind that rate.
     deficit_count: f64,
     updated_at: Duration,
@@ -54,17 +61,25 @@ impl Crowd {
         !self.own_buckets.is_empty()
     }
 
+    pub(super) fn is_fast(&self) -> bool {
+        self.is_divided() && self.partner_rate > MIN_FAST_PARTNER_SPEEDUP * self.stored_rate
+    }
+
     /// Whether `droplet` is not left to a partner.
     pub(super) fn is_own(&self, droplet: DropletId) -> bool {
         let index = droplet.slice.wrapping_mul(SLICE_DROPLET_COUNT).wrapping_add(droplet.slot) as usize;
         !self.is_divided() || droplet.get_symbol().is_some() || self.own_buckets[index % BUCKET_COUNT]
     }
 
-    /// Counts a new verified symbol.
-    pub(super) fn record_symbol(&mut self, now: Duration, source: ConnectionId, droplet: DropletId) {
+    pub(super) fn iter_partners(&self) -> impl Iterator<Item = ConnectionId> {
+        self.partners.keys().copied()
+    }
+
+    /// Counts a new verified symbol or pooled droplet, which another joiner has supplied if `is_shared`.
+    pub(super) fn record_symbol(&mut self, now: Duration, source: ConnectionId, is_shared: bool) {
         self.deficit_count =
             (self.deficit_count - if self.is_divided() { 1.0 } else { REPAYMENT_FRACTION }).max(0.0);
-        if droplet.get_symbol().is_some() {
+        if is_shared {
             self.partners.insert(source, now);
         } else if !self.is_divided() {
             self.stored_rate += AVERAGE_TIME_S.recip();
@@ -81,6 +96,7 @@ impl Crowd {
         let partners = self.partners.keys().filter_map(|&connection| fetcher.peers.get(connection));
         let partner_rate: f64 =
             partners.clone().map(|peer| peer.speed.get_latency_s(first.symbol_bytes).recip()).sum();
+        self.partner_rate = partner_rate;
         if self.is_divided() {
             let max_deficit_count = MAX_DEFICIT_EPOCHS * f64::from(node.config.coding.symbol_count);
             self.stored_rate *= 1.0 + elapsed_s / EXPIRY_TIME_S;
@@ -99,7 +115,7 @@ impl Crowd {
             if partner_rate <= MIN_PARTNER_SPEEDUP * self.stored_rate
                 || self.deficit_count > 0.0
                 || fetcher.requests.is_link_limited()
-                || !fetcher.peers.are_loaded()
+                || !fetcher.peers.are_loaded() && !first.are_most_holders_queueing(node, fetcher)
             {
                 return;
             }
@@ -111,5 +127,25 @@ impl Crowd {
         let draw_bucket = |_| Some(own_rng.next_u64()) > rngs.iter_mut().map(Rng::next_u64).max();
         self.own_buckets = (0..BUCKET_COUNT).map(draw_bucket).collect();
         self.bucket_partners = self.partners.keys().copied().collect();
+    }
+}
+
+/// Whether `pending` waits in its holder's queue.
+pub(super) fn is_queued(node: &NodeState, pending: &PendingRequest) -> bool {
+    let age_s = pending.estimate_duration_s() - pending.estimate_remaining_s(node.get_time());
+    !pending.has_started() && age_s >= MIN_QUEUED_S
+}
+
+impl EpochFetch {
+    /// Whether requests wait at most address groups of the holders. Those announce their load up to 10 s later.
+    fn are_most_holders_queueing(&self, node: &NodeState, fetcher: &Fetcher) -> bool {
+        let get_group = |connection| Some(fetcher.peers.get(connection)?.group);
+        let queued = self.attempts.iter().filter(|(_, attempt)| {
+            let Stage::Requested(id) = attempt.stage else { return false };
+            fetcher.requests.get(id).is_some_and(|pending| is_queued(node, pending))
+        });
+        let holder_groups = self.offers.iter_claims().filter_map(|(connection, _)| get_group(connection));
+        2 * BTreeSet::from_iter(queued.filter_map(|(source, _)| get_group(source.0))).len()
+            > BTreeSet::from_iter(holder_groups).len()
     }
 }

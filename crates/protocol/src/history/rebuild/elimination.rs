@@ -56,11 +56,25 @@ pub(super) struct Elimination {
     /// The largest number of holders so far, and when it was reached.
     max_holder_count: (usize, Duration),
     compare_at: Duration,
+    was_reset: bool,
 }
 
 impl Elimination {
     pub(super) fn tracks_rank(&self) -> bool {
         self.phase == Phase::Collecting
+    }
+
+    /// Drops the solver's plan, once. A joiner that starts with few holders has one, which the crowd cannot divide.
+    pub(super) fn reset_for_crowd(&mut self) {
+        if !self.is_solving() && !std::mem::replace(&mut self.was_reset, true) && !self.may_collect() {
+            self.phase = Phase::Peeling;
+            self.needed.clear();
+        }
+    }
+
+    /// Whether the solver has not run yet.
+    pub(super) fn may_collect(&self) -> bool {
+        matches!(self.phase, Phase::Peeling | Phase::Collecting)
     }
 
     pub(super) fn is_solving(&self) -> bool {
@@ -114,18 +128,22 @@ impl EpochFetch {
         let is_faster = MIN_SPEEDUP * elimination_s + cpu_s < peel_s
             && (!fetcher.requests.is_link_limited() || peel_s.is_infinite());
         match state.phase {
-            Phase::Peeling if is_faster || self.is_stalled => {
-                (state.phase, self.selection.is_plan_current) = (Phase::Collecting, false);
-                self.offers.add_dense_droplets(&mut self.plan);
-            }
+            Phase::Peeling if is_faster || self.is_stalled => self.start_collecting(),
             Phase::Exhausted(time) if now >= time + RETRY_INTERVAL || state.max_holder_count.1 > time => {
                 state.phase = Phase::Fetching;
                 self.refused.clear();
             }
             _ => {}
         }
+        let state = &mut self.elimination;
         state.is_preferred =
             state.phase == Phase::Collecting && (is_faster || self.is_stalled || state.is_preferred);
+    }
+
+    /// Makes the plan count the rank of all droplets, the dense ones included.
+    pub(super) fn start_collecting(&mut self) {
+        (self.elimination.phase, self.selection.is_plan_current) = (Phase::Collecting, false);
+        self.offers.add_dense_droplets(&mut self.plan);
     }
 
     /// Requests what the solver asked for, and runs it once nothing that it could use is under way.
@@ -153,7 +171,10 @@ impl EpochFetch {
         if is_due && self.allowance_bytes >= self.get_total_bytes() {
             (self.elimination.phase, self.elimination.is_preferred) = (Phase::Solving, false);
             self.selection.is_plan_current = false;
-            actions.run_job(Job::Solve { epoch: self.epoch, offers: self.list_offers(node, fetcher) });
+            // With offers, the solver would fetch a plan of its own from holders that the crowd has filled.
+            let offers = if self.pool.is_active() { Vec::new() } else { self.list_offers(node, fetcher) };
+            self.end_pool(fetcher, actions);
+            actions.run_job(Job::Solve { epoch: self.epoch, offers });
         }
     }
 

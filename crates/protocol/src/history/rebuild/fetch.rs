@@ -3,13 +3,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cistern_code::{Buffer, DecodeEvent, DropletId, DropletIndex, EpochSummary, SliceId, SymbolIndex};
+use cistern_code::{
+    Buffer, DROPLET_HASHES_BYTES, DecodeEvent, DropletId, DropletIndex, EpochSummary, SliceId, SymbolIndex,
+};
 use fixedbitset::FixedBitSet;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::elimination::Elimination;
 use super::offers::{Claim, Offers};
 use super::plan::PeelPlan;
+use super::pool::Pool;
 use super::progress::{ProgressWatch, is_drawn_or_proven};
 use super::select::{Selection, SymbolClaim};
 use crate::fetch::{Need, Priority, Requester};
@@ -35,6 +38,27 @@ pub(super) struct Attempt {
     pub(super) symbol: Option<SymbolIndex>,
     pub(super) stage: Stage,
     pub(super) role: Role,
+    pub(super) transfer: Transfer,
+}
+
+impl Attempt {
+    pub(super) fn cancel_unstarted(&self, fetcher: &mut Fetcher, actions: &mut Actions) {
+        if let Stage::Requested(id) = self.stage
+            && fetcher.requests.get(id).is_some_and(|pending| !pending.has_started())
+        {
+            fetcher.requests.cancel(id, actions);
+        }
+    }
+}
+
+/// The form in which a droplet is requested.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Transfer {
+    Plain,
+    /// From its holder, with the proof for the manifest.
+    Proven,
+    /// The same from another joiner.
+    Forwarded,
 }
 
 /// From the most advanced to the least.
@@ -70,6 +94,7 @@ pub(super) struct EpochFetch {
     pub(super) encoded_slice: Option<SliceId>,
     pub(super) plan: PeelPlan,
     pub(super) offers: Offers,
+    pub(super) pool: Pool,
     /// The symbols that each other joiner claims to have verified.
     pub(super) symbol_offers: BTreeMap<ConnectionId, FixedBitSet>,
     /// The memory that the epoch may use.
@@ -92,6 +117,8 @@ pub(super) struct EpochFetch {
     pub(super) progress: ProgressWatch,
     /// When a symbol was last verified.
     pub(super) progress_at: Duration,
+    /// When the partners of a crowd were last told of the symbols.
+    pub(super) offered_at: Duration,
 }
 
 impl EpochFetch {
@@ -106,6 +133,7 @@ impl EpochFetch {
             encoded_slice: (!node.local.has_slice(summary.index)).then_some(node.slice),
             plan: PeelPlan::new(node.create_graph(&summary)),
             offers: Offers::default(),
+            pool: Pool::default(),
             symbol_offers: BTreeMap::new(),
             allowance_bytes: 0,
             attempts: FxHashMap::default(),
@@ -119,6 +147,7 @@ impl EpochFetch {
             is_stalled: false,
             progress: ProgressWatch::default(),
             progress_at: node.get_time(),
+            offered_at: node.get_time(),
         };
         fetcher.peers.iter().for_each(|(connection, _)| fetch.update_holder(fetcher, connection));
         fetch
@@ -204,6 +233,9 @@ impl EpochFetch {
         if claim.as_ref().is_none_or(|claim| claim.slice.is_some()) {
             self.symbol_offers.remove(&connection);
         }
+        if claim.is_none() {
+            self.pool.remove_peer(connection);
+        }
         if !self.is_complete() && self.offers.set_claim(&mut self.plan, connection, claim.unwrap_or_default())
         {
             self.refused.retain(|source| source.0 != connection);
@@ -227,16 +259,34 @@ impl EpochFetch {
         node: &NodeState,
         fetcher: &mut Fetcher,
         actions: &mut Actions,
+        source: (ConnectionId, DropletIndex),
+        symbol: Option<SymbolIndex>,
+        role: Role,
+    ) -> bool {
+        self.start_transfer(node, fetcher, actions, source, symbol, role, Transfer::Plain)
+    }
+
+    /// Like [`Self::start_attempt`], in any form.
+    pub(super) fn start_transfer(
+        &mut self,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
         (connection, index): (ConnectionId, DropletIndex),
         symbol: Option<SymbolIndex>,
         role: Role,
+        transfer: Transfer,
     ) -> bool {
         if role == Role::Member && !self.plan.try_add_member(index) && !self.elimination.is_busy() {
             return false;
         }
         let droplet = self.plan.get_id(index);
-        let request = Request::Droplet { epoch: self.epoch, droplet };
-        let need = Need::new(Requester::Rebuild, Priority::Bulk, request, self.symbol_bytes);
+        let (epoch, is_forwarded) = (self.epoch, transfer == Transfer::Forwarded);
+        let (request, proof_bytes) = match transfer {
+            Transfer::Plain => (Request::Droplet { epoch, droplet }, 0),
+            _ => (Request::ProvenDroplet { epoch, droplet, is_forwarded }, DROPLET_HASHES_BYTES as u64),
+        };
+        let need = Need::new(Requester::Rebuild, Priority::Bulk, request, self.symbol_bytes + proof_bytes);
         let Some(id) = fetcher.get_engine(node, actions).fetch_from(need, connection) else {
             self.selection.is_plan_current = false;
             return false;
@@ -245,8 +295,10 @@ impl EpochFetch {
         if let Some(claim) = symbol.and_then(|symbol| self.selection.claims.get_mut(usize::from(symbol))) {
             *claim = SymbolClaim { is_shared: droplet.get_symbol().is_some(), ..SymbolClaim::default() };
         }
-        self.attempts
-            .insert((connection, droplet), Attempt { index, symbol, stage: Stage::Requested(id), role });
+        self.attempts.insert(
+            (connection, droplet),
+            Attempt { index, symbol, stage: Stage::Requested(id), role, transfer },
+        );
         true
     }
 
@@ -279,12 +331,20 @@ impl EpochFetch {
         payload: Buffer,
     ) {
         let (connection, droplet) = source;
-        self.attempts.entry(source).and_modify(|attempt| attempt.stage = Stage::Decoding);
+        let attempt = self.attempts.get_mut(&source).expect("the response has an attempt");
+        attempt.stage = Stage::Decoding;
+        // Computing the plan's rank again for each arrival would take more time than the decoder does.
+        if self.pool.is_active() && attempt.role != Role::Member && self.plan.try_add_member(attempt.index) {
+            attempt.role = Role::Member;
+        }
         if let Some(peer) = fetcher.peers.get_mut(connection) {
             peer.start_verification();
         }
         fetcher.decoding_count += 1;
-        actions.run_job(Job::Decode { epoch: self.epoch, droplet, source: connection, payload });
+        actions.run_job(match attempt.transfer {
+            Transfer::Plain => Job::Decode { epoch: self.epoch, droplet, source: connection, payload },
+            _ => Job::DecodeProven { epoch: self.epoch, droplet, source: connection, payload },
+        });
     }
 
     pub(super) fn apply_event(
@@ -309,6 +369,12 @@ impl EpochFetch {
                 self.credit_source(peering, fetcher, (ConnectionId(source), droplet), 0)
             }
             DecodeEvent::Rejected { droplet, source } => {
+                // The headers have refuted a droplet that the manifest has verified.
+                if (self.attempts.get(&(ConnectionId(source), droplet)))
+                    .is_some_and(|attempt| attempt.transfer != Transfer::Plain)
+                {
+                    self.pool.end();
+                }
                 self.fail_attempt(&(ConnectionId(source), droplet));
                 for (_, attempt) in self.attempts.iter_mut().filter(|(other, _)| other.0.0 == source) {
                     (attempt.role, self.selection.is_plan_current) = (Role::Replaceable, false);
@@ -336,10 +402,25 @@ impl EpochFetch {
         source: Source,
         byte_count: u64,
     ) {
-        let was_member = self.remove_attempt(&source).is_some_and(|attempt| attempt.role == Role::Member);
+        let attempt = self.remove_attempt(&source);
+        let was_member = attempt.as_ref().is_some_and(|attempt| attempt.role == Role::Member);
         self.selection.is_plan_current &= was_member || !self.elimination.tracks_rank();
         fetcher.credit_peer(peering, source.0, byte_count);
-        self.verified_sources.push(source);
+        // A forwarded droplet is no sample of what its sender stores.
+        if attempt.is_none_or(|attempt| attempt.transfer != Transfer::Forwarded) {
+            self.verified_sources.push(source);
+        }
+    }
+
+    /// Cancels those of the requests that `is_obsolete` accepts whose response has not started.
+    pub(super) fn cancel_unstarted_requests(
+        &self,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+        is_obsolete: impl Fn(&Attempt) -> bool,
+    ) {
+        let obsolete = self.attempts.values().filter(|attempt| is_obsolete(attempt));
+        obsolete.for_each(|attempt| attempt.cancel_unstarted(fetcher, actions));
     }
 
     /// Cancels the requests that `is_obsolete` accepts.

@@ -7,14 +7,16 @@ mod fetch;
 mod holders;
 mod offers;
 mod plan;
+mod pool;
 mod progress;
 mod schedule;
 mod select;
 mod sharing;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use cistern_code::statement::Refutation;
 use cistern_code::{Buffer, DecodeEvent, DropletId, SliceId, SolveResult};
 use rangemap::RangeSet;
 
@@ -56,6 +58,9 @@ pub(crate) struct Rebuild {
     holders: Holders,
     /// The joiners that have sent an offer or a symbol since the last pass.
     free_joiners: Vec<ConnectionId>,
+    /// The droplets that partners have forwarded to each epoch's decoder, until that is closed. Only a manifest vouches
+    /// for them, so their senders are never banned for what the headers reject.
+    forwarded: BTreeSet<(u64, Source)>,
 }
 
 impl Rebuild {
@@ -130,7 +135,11 @@ impl Rebuild {
     }
 
     fn find_owner(&mut self, pending: &PendingRequest) -> Option<(&mut EpochFetch, Source)> {
-        let Request::Droplet { epoch, droplet } = pending.request else { return None };
+        let (Request::Droplet { epoch, droplet } | Request::ProvenDroplet { epoch, droplet, .. }) =
+            pending.request
+        else {
+            return None;
+        };
         let source = (pending.connection, droplet);
         let fetch = self.fetches.get_mut(&epoch).filter(|fetch| fetch.owns_request(&source, pending.id))?;
         Some((fetch, source))
@@ -145,7 +154,10 @@ impl Rebuild {
     ) {
         match self.find_owner(pending) {
             Some((fetch, source)) if !fetch.is_complete() => {
-                fetch.start_decode(fetcher, actions, source, payload)
+                fetch.start_decode(fetcher, actions, source, payload);
+                if let Request::ProvenDroplet { epoch, is_forwarded: true, .. } = pending.request {
+                    self.forwarded.insert((epoch, source));
+                }
             }
             Some((fetch, source)) => fetch.fail_attempt(&source),
             None => {}
@@ -156,8 +168,10 @@ impl Rebuild {
     pub(crate) fn handle_failure(&mut self, pending: &PendingRequest, is_unavailable: bool) {
         if let Some((fetch, source)) = self.find_owner(pending) {
             fetch.fail_attempt(&source);
-            if is_unavailable {
-                fetch.refused.insert(source);
+            match pending.request {
+                Request::ProvenDroplet { .. } if is_unavailable => fetch.pool.exclude_peer(source.0),
+                _ if is_unavailable => _ = fetch.refused.insert(source),
+                _ => {}
             }
         }
     }
@@ -202,8 +216,12 @@ impl Rebuild {
             fetch.fail_attempt(&(source, droplet));
         }
         self.fetches.values_mut().for_each(|fetch| fetch.note_free_holder(source));
-        if droplet.get_symbol().is_some() {
+        let is_forwarded = self.forwarded.contains(&(epoch, (source, droplet)));
+        if droplet.get_symbol().is_some() || is_forwarded {
             self.free_joiners.push(source);
+        }
+        if is_forwarded && matches!(events, [DecodeEvent::Retained { .. }, ..]) {
+            self.holders.crowd.record_symbol(node.get_time(), source, true);
         }
         self.apply_events(node, peering, fetcher, actions, epoch, events);
     }
@@ -242,6 +260,13 @@ impl Rebuild {
         self.fetches.get_mut(&epoch).filter(|fetch| fetch.is_open)
     }
 
+    /// Counts a false droplet of `epoch` if the address of `source` has lied before.
+    fn record_lie_bytes(&mut self, fetcher: &Fetcher, epoch: u64, source: ConnectionId) {
+        if fetcher.peers.get(source).is_some_and(|peer| peer.count_address_lies() > 0) {
+            self.repeated_lie_bytes += self.fetches.get(&epoch).map_or(0, |fetch| fetch.symbol_bytes);
+        }
+    }
+
     fn apply_events(
         &mut self,
         node: &mut NodeState,
@@ -253,13 +278,17 @@ impl Rebuild {
     ) {
         for event in events {
             if let DecodeEvent::Resolved { origin: Some((droplet, source)), .. } = *event {
-                self.holders.crowd.record_symbol(node.get_time(), ConnectionId(source), droplet);
+                let source = ConnectionId(source);
+                let is_shared =
+                    droplet.get_symbol().is_some() || self.forwarded.contains(&(epoch, (source, droplet)));
+                self.holders.crowd.record_symbol(node.get_time(), source, is_shared);
             }
             if let DecodeEvent::Rejected { droplet, source } = *event {
-                let byte_count = self.fetches.get(&epoch).map_or(0, |fetch| fetch.symbol_bytes);
-                if fetcher.peers.get(ConnectionId(source)).is_some_and(|peer| peer.count_address_lies() > 0) {
-                    self.repeated_lie_bytes += byte_count;
+                if self.forwarded.contains(&(epoch, (ConnectionId(source), droplet))) {
+                    fetcher.blame.suspected_slice = Some(Refutation { epoch, slice: droplet.slice });
+                    continue;
                 }
+                self.record_lie_bytes(fetcher, epoch, ConnectionId(source));
                 fetcher.blame_droplet_sender(node, peering, actions, ConnectionId(source), epoch, droplet);
             }
         }

@@ -68,6 +68,11 @@ impl ProgressWatch {
         self.progress_at.filter(|_| self.is_expired).map(|progress_at| now - progress_at)
     }
 
+    /// Whether the epoch has ever missed its deadline, or started again.
+    pub(super) fn has_expired_before(&self) -> bool {
+        self.request_counts.is_some()
+    }
+
     /// What the new decoder fetches again is no progress.
     pub(super) fn restart_decoder(&mut self) {
         self.is_restarted = true;

@@ -72,6 +72,16 @@ impl Rebuild {
             later_bytes -= fetch.count_requestable_bytes();
             if is_tick {
                 missing_bytes += fetch.get_missing_bytes();
+                fetch.review_pool(node, fetcher, actions, self.holders.crowd.is_divided());
+            }
+            if fetch.pool.is_active() && is_tick {
+                fetch.review_pooled_plan(node, fetcher, actions, &self.holders);
+                fetch.is_idle = false;
+                fetch.update_stall(node, fetcher, are_earlier_stalled);
+                are_earlier_stalled &= fetch.is_stalled;
+            } else if fetch.pool.is_active() {
+                fetch.request_pooled_droplets(node, fetcher, actions, &self.holders, &free_joiners);
+            } else if is_tick {
                 let due_s = fetcher.requests.estimate_transfer_time_s(missing_bytes);
                 let slack_s = fetcher.requests.estimate_transfer_time_s(later_bytes);
                 let attainable_s = fetcher.requests.estimate_attainable_time_s(missing_bytes);

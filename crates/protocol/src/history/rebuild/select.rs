@@ -9,6 +9,7 @@ use std::collections::BinaryHeap;
 use cistern_code::{DropletIndex, SymbolIndex};
 use rand::RngExt;
 
+use super::crowd::is_queued;
 use super::fetch::{EpochFetch, Role, Stage};
 use super::holders::{Holder, Holders};
 use crate::fetch::{HEDGE_TIME_FRACTION, Lateness};
@@ -29,6 +30,7 @@ const UNVERIFIABLE_COST: usize = 16;
 const EARLIEST_FINISH_FACTOR: f64 = 1.5;
 /// A divided crowd requests droplets with up to this many open neighbors, since partners will resolve the others.
 const MAX_CROWD_OPEN_COUNT: u32 = 2;
+const MAX_FAST_CROWD_OPEN_COUNT: u32 = 4;
 /// It takes no symbol from a joiner whose droplet has arrived, or arrives within this time.
 const MIN_TAKEOVER_S: f64 = 4.0;
 
@@ -41,6 +43,9 @@ pub(super) struct SymbolClaim {
     pub(super) is_shared: bool,
     /// Whether a member was requested for it. Unless the plan resolves the symbol, that depends on a late one.
     pub(super) is_blocked: bool,
+    /// Whether a request for it waits in a holder's queue, and whether a joiner was asked for it.
+    pub(super) is_queued: bool,
+    pub(super) has_joiner: bool,
 }
 
 #[derive(Debug, Default)]
@@ -101,19 +106,8 @@ impl EpochFetch {
         deadline_s: f64,
         late_s: f64,
     ) {
-        self.update_roles(node, fetcher, late_s);
+        self.update_members(node, fetcher, late_s);
         self.selection.has_candidate = false;
-        if !std::mem::replace(&mut self.selection.is_plan_current, true) {
-            self.plan.clear_members(self.elimination.tracks_rank());
-            let mut members =
-                Vec::from_iter(self.attempts.values_mut().filter(|attempt| attempt.role == Role::Member));
-            members.sort_by_key(|attempt| attempt.stage);
-            for attempt in members {
-                if !self.plan.try_add_member(attempt.index) {
-                    attempt.role = Role::Replaceable;
-                }
-            }
-        }
         self.selection.free_holders.clear();
         while !self.plan.is_complete() {
             self.restart_selection(node, fetcher, holders, deadline_s);
@@ -132,6 +126,22 @@ impl EpochFetch {
             }
             _ => self.plan.get_graph().get_unknown_degree(attempt.index) == 0,
         });
+    }
+
+    /// Takes the requests that would end after `late_s` out of the plan.
+    pub(super) fn update_members(&mut self, node: &NodeState, fetcher: &Fetcher, late_s: f64) {
+        self.update_roles(node, fetcher, late_s);
+        if !std::mem::replace(&mut self.selection.is_plan_current, true) {
+            self.plan.clear_members(self.elimination.tracks_rank());
+            let mut members =
+                Vec::from_iter(self.attempts.values_mut().filter(|attempt| attempt.role == Role::Member));
+            members.sort_by_key(|attempt| attempt.stage);
+            for attempt in members {
+                if !self.plan.try_add_member(attempt.index) {
+                    attempt.role = Role::Replaceable;
+                }
+            }
+        }
     }
 
     fn update_roles(&mut self, node: &NodeState, fetcher: &Fetcher, late_s: f64) {
@@ -163,6 +173,8 @@ impl EpochFetch {
                     claim.max_finish_s = claim.max_finish_s.min(HEDGE_TIME_FRACTION * remaining_s)
                 }
             }
+            claim.is_queued |= pending.is_some_and(|pending| is_queued(node, pending));
+            claim.has_joiner |= source.1.get_symbol().is_some();
             claim.is_shared |= attempt.role != Role::Replaceable
                 && (source.1.get_symbol().is_some() || remaining_s < MIN_TAKEOVER_S);
         }
@@ -265,7 +277,9 @@ impl EpochFetch {
         let symbol = match self.plan.count_open_neighbors(index) {
             1 => self.plan.find_open_neighbor(index),
             count @ 2.. if holder.crowd.is_divided() => {
-                (u32::from(count) <= MAX_CROWD_OPEN_COUNT).then_some(None)?
+                let max_count =
+                    if holder.crowd.is_fast() { MAX_FAST_CROWD_OPEN_COUNT } else { MAX_CROWD_OPEN_COUNT };
+                (u32::from(count) <= max_count).then_some(None)?
             }
             2.. if self.elimination.is_preferred => None,
             _ => return None,
@@ -282,7 +296,8 @@ impl EpochFetch {
         let retained_count =
             if is_verifiable { 0 } else { *self.retained_counts.get(&source.0).unwrap_or(&0) };
         let has_trust_capacity = peer.has_trust_capacity(retained_count);
-        let is_admitted = (is_proven || is_verifiable)
+        // In a fast crowd, most holders send their verifiable droplets to partners, and so prove nothing to this node.
+        let is_admitted = (is_proven || is_verifiable || holder.crowd.is_fast())
             && claim.is_none_or(|claim| holder.finish_s < claim.max_finish_s)
             && holder.crowd.is_own(source.1)
             && (has_trust_capacity || is_proven && !peer.is_idle())

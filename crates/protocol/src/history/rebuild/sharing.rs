@@ -24,10 +24,23 @@ const MAX_OFFERED_EPOCHS: usize = 8;
 /// An epoch that gains no symbol for this long ignores offers. Each false one would start a request, and the solver
 /// waits until there is none.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(2);
+/// Until this many have supplied a symbol, a joiner of unknown speed takes over one queued request, which may cost a duplicate.
+const PROBED_PARTNER_COUNT: usize = 3;
 
 impl Rebuild {
     /// Offers the verified symbols of the open epochs to one random peer that lacks some of those epochs.
     pub(crate) fn offer_symbols(&mut self, node: &NodeState, fetcher: &mut Fetcher, actions: &mut Actions) {
+        for fetch in self.fetches.values_mut() {
+            if fetch.pool.is_active() {
+                fetch.offer_droplets(node, fetcher, actions);
+            }
+            if self.holders.crowd.is_fast()
+                || fetch.pool.is_active()
+                || self.holders.crowd.is_divided() && fetch.is_complete()
+            {
+                fetch.offer_new_symbols(node, actions, &self.holders);
+            }
+        }
         if self.fetches.is_empty() || node.get_time() < self.next_offer_at {
             return;
         }
@@ -109,14 +122,30 @@ impl EpochFetch {
     fn choose_offered_symbol(&self, holder: &Holder, random_mask: u16) -> Option<SymbolIndex> {
         let unknown = self.symbol_offers.get(&holder.connection)?.difference(self.plan.get_verified());
         let is_planned = self.plan.is_complete();
+        let is_probed =
+            holder.peer.is_on_probation() && holder.crowd.iter_partners().count() < PROBED_PARTNER_COUNT;
         let is_useful = |&symbol: &SymbolIndex| {
             let claim = self.selection.claims.get(usize::from(symbol)).copied().unwrap_or_default();
             let is_lacking =
                 !is_planned && !self.plan.is_resolved(symbol) && holder.finish_s < claim.max_finish_s;
-            (is_lacking || holder.crowd.is_divided() && !claim.is_shared)
+            let is_probe = is_probed && claim.is_queued && !claim.has_joiner;
+            (is_lacking || is_probe || holder.crowd.is_divided() && !claim.is_shared)
                 && !self.attempts.contains_key(&(holder.connection, DropletId::new_symbol(symbol)))
         };
         unknown.map(|index| index as SymbolIndex).filter(is_useful).max_by_key(|symbol| symbol ^ random_mask)
+    }
+
+    /// Tells every partner of new symbols, which their own droplets wait for.
+    fn offer_new_symbols(&mut self, node: &NodeState, actions: &mut Actions, holders: &Holders) {
+        if self.offered_at < self.progress_at
+            && (node.get_time() >= self.offered_at + OFFER_INTERVAL || self.is_complete())
+        {
+            self.offered_at = node.get_time();
+            let offer = self.create_offer();
+            for partner in holders.crowd.iter_partners() {
+                actions.send_control(partner, Control::Symbols(offer.clone()));
+            }
+        }
     }
 
     fn create_offer(&self) -> SymbolOffer {
