@@ -55,6 +55,18 @@ These are 46 first reads of cold readers on that network in the simulator. The m
 Another seed gives the chosen one a median of 2.99 and a mean of 3.16. A budget, unlike no hedging, does not bind where plans are short. It
 costs seconds, so only readers have it. Its first version had no time limit, and one read then waited 30 s for a dripping holder.
 
+`checks/regressions/reader_costs.py` measures the same on processes. Both runs shared their cores with builds, at a load of 200 to 700.
+
+| Bytes over those of the blocks | Target | Before | With the budget |
+| --- | --- | --- | --- |
+| Eight cold `get`s, with headers and handshakes | 4 | 2.0 to 5.9, mean 4.0 | 2.6 to 7.5, mean 4.3 |
+| Four ranges of 20 blocks | 4 | 2.4 to 2.8 | 2.3 to 3.0 |
+| 3,000 skewed reads with a cache, over the distinct blocks | 3 | 3.51 | 3.04 |
+
+So the simulator's gain did not appear for `get`, and the cause is not established. A `get` plans as soon as it has the headers, when its
+address book may be incomplete, which the simulated readers' was not. Starved cores also lift the budget. The next steps are a run on
+idle cores, and a wait for the address exchange.
+
 ## The monthly limit
 
 A calendar month would pause all limited nodes in the same last days, after others had pruned on their samples. A token bucket avoids that,

@@ -11,7 +11,17 @@
 
 Measured with 24 processes, 8 of them lying, and 379 epochs of 16 MiB: 5.8 s without delay and 11.3 s at a round-trip time of 100 ms, including the header and manifest sync.
 
-Not measured: 2,000 epochs, 200 holders, the rate of `--archive`, and a fallback audit that succeeds.
+`checks/regressions/verify_rate.py` has the same nodes with 2,000 epochs of 10 MB at 100 ms. One run, with the network and the check on two cores:
+
+| Check | One epoch | All | CPU | Further epochs a second |
+| --- | --- | --- | --- | --- |
+| `--network` | 5.6 s | 41.9 s | 8.4 s | 55 |
+| `--archive`, including 20 GB of sparse file read twice | 1.2 s | 60.3 s | 27.0 s | 34 |
+
+The rate with 200 holders, which is that script's control, was not measured. With 330 nodes on two cores, three epochs took 9 s.
+
+With 280 nodes on 240 ids and no manifests, the fallback audit proved an epoch in 15 s, and found it at risk once one id had left. Its
+message then said that 239 of 279 claims had passed, which counted holders against slices; it now subtracts the duplicates.
 
 ## As built: the checks
 

@@ -80,8 +80,10 @@ def check_get(testnet: Testnet, expected_hashes: list[bytes], generator: random.
         ratio = (count_client_bytes() - start_bytes) / BLOCK_BYTES
         log_progress(f"get {height}: {ratio:.2f} times its bytes in {time.monotonic() - start_time:.1f} s")
         command = [get_binary_path(), "verify-proof", *genesis_arguments, "--height", str(height), "--body", "-"]
-        if blake3(subprocess.check_output(command, input=proof)).digest() != expected_hashes[height] or ratio > 4:
-            yield f"get {height} has a wrong body, or downloaded {ratio:.2f} times its bytes"
+        if blake3(subprocess.check_output(command, input=proof)).digest() != expected_hashes[height]:
+            yield f"get {height} has a wrong body"
+        if ratio > 4:
+            yield f"get {height} downloaded {ratio:.2f} times its bytes"
 
 
 def check_ranges(testnet: Testnet, expected_hashes: list[bytes], generator: random.Random) -> Iterator[str]:
