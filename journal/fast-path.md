@@ -179,13 +179,58 @@ Lending a connection for one turn was chosen over a runtime for each shard, sinc
 the I/O thread from 0.80 to 0.52 s/GB, and the transport's benchmark then reached 2.9 to 4.2 GB/s. It costs 0.2 s/GB, and gained the rebuild nothing,
 so it starts only at 800 MB/s, where the I/O thread is two thirds busy.
 
-**Open: what the newcomer waits for.** It peaked at 1.1 to 1.7 GiB, so later epochs ran ahead of an earlier one. The simulator delivers a steady
+**What the newcomer waits for** was [found later](#fourth-round). It peaked at 1.1 to 1.7 GiB, so later epochs ran ahead of an earlier one. The simulator delivers a steady
 1.92 GB/s in that scenario, before and after this release's changes, which points to the hosts: the disk after the set-up's writes, or the holders'
 latency. On loaded cores, with data in memory, release 0.2.0 and this one were equal, and neither waited for TCP's probe timer.
 
 On those cores, with 2 MB raw blocks in memory, a pipe from the store took 0.6 to 1.8 GB/s, `GET /v1/blocks` 1.0 to 2.1 times as long, and
 `POST` 4 to 6 times. A rebuild into a file took 0.7 to 1.3 times as long as into a pipe (`experiments/measure_commands.py`). A POST spools its body, reads it
 back, hashes and stores it, one step after the other. It also read and hashed all but its first 4 MiB twice, which was then removed, and not timed again.
+
+## Fourth round
+
+### The stalls come with the disk
+
+`fat-pipe.toml` with 8.1 GB on 32 idle cores, the two commits alternately:
+
+| Data on | Figure | 6f1e2f3 | 61f97855 |
+| --- | --- | --- | --- |
+| Disk | GB/s | 0.54, 0.88, 0.59 | 0.66, 0.71, 0.63 |
+| tmpfs | GB/s | 1.23, 0.97, 1.28 | 1.24, 1.16, 1.29 |
+| tmpfs | CPU s/GB | 1.55, 1.90, 1.54 | 1.56, 1.54, 1.44 |
+
+So the third round's low rates were no regression, and its trials of threads and queues measured the disk. The set-up leaves 26 GB of the holders'
+slices unsynced on the newcomer's disk, behind which each of its syncs is likely to wait. On tmpfs, rate times cost is 1.8 to 2.0 cores of 2.
+
+To find the syncs that the output waits for, `strace -e inject=fsync,fdatasync:delay_enter=300000` delayed each sync of a newcomer by 300 ms, with 1 GB
+in epochs of 32 MiB. Its first block came 14 s after its start, and **it waited for certificates**. Each response replaced its interval's file, with two
+syncs under one lock, and the first request to each peer is a probe of 8 heights. Two or three intervals took 47 replacements. The guesses had been the
+slices' syncs, which only stop a rebuild once 16 wait, and the sync of the headers, which is one for each batch.
+
+The thread that has the lock now also stores what the waiting threads have verified. That gave 32 replacements and a first block after 9 s (one run each; the builds
+also differ in other changes). The four certificate threads bound that gain. Delivering verified certificates before they are durable would take the syncs off the path, and was not built.
+
+### One thread decodes an epoch
+
+Decoding costs 0.65 to 0.75 s/GB on one thread. The bound of 8 MiB on waiting droplets was for all decoders, so the first epoch alone filled it, and no
+later epoch got a request. That limits any number of cores to about 1.4 GB/s, the best rate of the third round. The bound is now for each epoch, and the total
+is that times half the cores, at most four times. A host with under four cores keeps the old rule, since later epochs would only take the first one's time
+and more memory.
+
+### POST
+
+An upload now receives during each write of its spool file, and a group's bodies are written while the next group is read and hashed. With 1 GB of 2 MB
+blocks on tmpfs, in a development build on four cores of a loaded machine, one run each:
+
+| Overlap | POST, GB/s | Pipe from the store, GB/s |
+| --- | --- | --- |
+| None | 0.21, 0.22 | 0.83, 0.72 |
+| Receiving and spooling | 0.31 | 0.65 |
+| Hashing and storing | 0.25 | 0.83 |
+| Both | 0.31 | 0.64 |
+
+A POST still writes each byte to the page cache twice, and its verification starts only when its body has arrived. That is the price of a slow client
+that holds neither memory nor the one thread that stores blocks.
 
 ## Not tried
 

@@ -105,7 +105,8 @@ splits a droplet into several writes; that was not isolated. The last row shows 
 
 A side without AES instructions offers ChaCha20 first, and as a server ignores the client's order. With those instructions masked by
 `OPENSSL_ia32cap`, `fat-pipe` took 2.01 (1.92–2.12) CPU s/GB on an idle machine, against 1.71 with them. AES in software had taken 8.7 in an earlier
-series. The mask leaves AVX2, so a Raspberry Pi gains less; none was measured.
+series. The mask leaves AVX2, so a Raspberry Pi gains less; none was measured. Such a node exchanges blocks with release 0.2.0, whichever dials
+(`checks/regressions/cipher_beside_released_nodes.py`).
 
 ## Slow payloads
 
@@ -114,7 +115,23 @@ is complete, which bounds the reads of a droplet by its 17 records. On loaded co
 17,000 context switches for each GB, and the newcomer from 14.7 to 11.9 CPU s/GB (one run each; the second also had the headroom of receive
 buffers). The goal was 4. The profile is then flat: the protocol's ticks and their allocations have over a third, and the timers of 200
 connections about a fifth. So the delay now doubles up to 200 ms while records are slower than it; that step was not measured. Fewer senders at
-once would cut both parts, and was not tried.
+once would cut both parts, and was tried later.
+
+`experiments/measure_slow_link.sh` repeats that with 541 MB. These are single runs on four cores of a loaded machine, in CPU s/GB:
+
+| Build | Total | I/O thread, user and kernel | Its switches for each GB | Decode threads, user and kernel |
+| --- | --- | --- | --- | --- |
+| Release 0.2.0 | 13.6 | 8.1, 3.1 | 32,000 | 1.5, 0.7 |
+| Release build, with [slower ticks and moderated wake-ups](stampede-cpu.md) | 6.2; another run 6.0 | 2.2, 1.8 | 7,000 | 1.0, 1.1 |
+| Development build | 13.2 | 2.9, 1.4 | 6,400 | 6.6, 1.4 |
+| The same with `cistern-code` at `opt-level = 3` | 6.5 | 2.6, 1.7 | 7,600 | 0.8, 1.3 |
+| That, with the link's window capped at 0.7 s of its rate, for fewer senders | 7.0 | 2.9, 1.8 | 9,100 | 1.0, 1.3 |
+
+**The goal of 4 is missed.** Fewer senders gained nothing, except a peak of 372 MiB instead of 458. The decoders' kernel time is page clearing, mostly the
+first touch of the peak, which a longer history spreads out. The I/O thread is switched in only twice for each droplet now, and its profile is flat: no
+function of ours has 1% of the samples. Its kernel time includes TCP's transmit path, which on loopback also does some of the senders' work.
+
+The development profile had left the XOR scalar, at 54% of all samples. Any earlier figure from such a build overstates the cost by about 7 s/GB.
 
 ## Data in parts
 

@@ -65,5 +65,9 @@ because a socket without it has the old size. The follower needs 3.0 round trips
 connections that have had a transfer, since only their senders have seen a window large enough to use large segments; the segment is a quarter
 of what each keeps. A node with a low limit has no headroom, and behaves as before.
 
+The same script ran on Debian 12's kernel 6.1 in QEMU, with software emulation on a loaded host, once for each build. The median time for a block was
+1.05 s (0.99–1.12) in a development build, against 1.75 s (1.25–3.17) for release 0.2.0 and 1.34 s (1.12–1.54) for ddf3207, which has no limit on
+buffers. All three exceed the script's 4 round trips there, probably since the emulated processor is slow.
+
 Automatic growth for peers that have delivered was rejected by argument: a peer can withhold one segment and fill its whole buffer out of order,
 without waking the node, so only the sum of the sizes bounds memory.
