@@ -89,7 +89,7 @@ apart. That timeout is 15 minutes, and doubles up to 4 hours after each audit th
 For 10 minutes a host counts as late if it accepts a connection and then times out, and so does any dial that times out
 while the node's own link is saturated. Loaded holders postpone the audit after a join; periodic audits and repairs get a fair share of their uplinks.
 
-A periodic audit that ends under 240 slices with its connections in use replaces the holders that gave no sample, up to twice.
+An audit reaches its holders through [short visits](holder-visits.md#audits), so late ones do not keep it from the others.
 
 Only 240 verified slices end the alarm of an audit; busy holders do not.
 A node with an alarm audits again, with a backoff, once its known peers claim enough slices. Audits and repairs wait while the node

@@ -44,4 +44,27 @@ Simulated with `--tick-ms 5 --max-address-count 512`, one run each. The scenario
 | The whole run, after which no node holds the epoch raw | 251, with at most 61 sockets at one time |
 | 260 holders, a window of about ten epochs, and 25 seals 4 s apart | 74 for each seal |
 
-Audits and the proofs of certificate shards still raise the outbound target to 400. Both keep state for each connection, and are not ported to tours.
+In that run one dialable node of 400 rebuilt the sealed epoch from droplets, with 230 sockets. The cause is unknown.
+
+## Audits
+
+An audit raised the outbound target to 400. Under `--max-connections 128` it never got past its first 72 holders: a node behind the router of
+`checks/routers --flows` raised a false alarm, "148 claimed" of 330. Audits and censuses now share the tour with the challenges, and add 64 sockets.
+
+| Difference from a challenge | Answer |
+| --- | --- |
+| A sample is verifiable only once the peel has reached it, and only 8 are requested at once. | The audit *holds* the visit of a pending holder, so about 100 wait for the peel. If none is verifiable, they time out like other visits. |
+| A holder may reconnect. | It keeps its candidate, with its sample and its refusals. |
+| The audit of a small network also finds the only raw copy of an unsaved epoch. | Visits to peers that offer one stay open, and do not count against the limit. Liars can thus add up to 133 sockets. |
+| Its result may start a repair or a fetch. | Its visits are trimmed like other connections, 10 s after its end. |
+| Most holders may be busy. | It stops dialing at 400 holders without a sample. |
+
+That replaces the rule that dropped an audit's late holders, at most twice. In `audit-connections.toml` (`--tick-ms 5`, one run each), three
+joiners had proved their epoch after a median of 37 s and at most 60 s before, and 43 s and 48 s with the tour. With `--max-connections 128`, none
+had within 70 s before; with the tour, the median is 41 s and the worst 57 s.
+
+## Not ported
+
+Certificate shards, repairs and partly raw epochs still raise the outbound target to 400, and a draw of clocks or successors to 128. A proof of shards
+takes a majority of the connected witnesses, asks holders again for data that it has dropped, and must blame the senders of a false bundle. It
+deletes certificates, so its port needs the scripts of those rules. A drain counts only connected successors, by design.

@@ -10,7 +10,7 @@ use super::challenge::{CHALLENGE_TIMEOUT, Challenge, MAX_CHALLENGE_DURATION};
 use super::tour::HolderTour;
 use crate::fetch::{Peer, PendingRequest, Requester};
 use crate::history::rebuild::Rebuild;
-use crate::peers::Peering;
+use crate::peers::{Peering, TourProgress};
 use crate::saved_rule::{SavedRule, Tally, Verdict};
 use crate::state::blame::blame_false_droplet;
 use crate::state::fetcher::Fetcher;
@@ -264,24 +264,46 @@ impl Saver {
         }
     }
 
+    pub(crate) fn needs_visits(&self) -> bool {
+        self.tour.as_ref().is_some_and(|tour| !tour.is_complete)
+    }
+
+    /// The outbound connections from which no challenge awaits a sample.
+    pub(crate) fn list_sampled_connections(
+        &self,
+        peering: &Peering,
+        fetcher: &Fetcher,
+    ) -> BTreeSet<ConnectionId> {
+        let peers = fetcher.peers.iter().filter(|&(source, peer)| {
+            peer.info.is_outbound
+                && self.challenges.values().all(|challenge| !challenge.needs_sample(peering, source, peer))
+        });
+        peers.map(|(source, _)| source).collect()
+    }
+
+    pub(crate) fn record_visits(&mut self, peering: &Peering, fetcher: &Fetcher, progress: &TourProgress) {
+        self.tour.iter_mut().for_each(|tour| tour.record_visits(peering, fetcher, progress));
+    }
+
+    /// Returns whether a poll was due.
     pub(crate) fn poll(
         &mut self,
         node: &mut NodeState,
         peering: &mut Peering,
         fetcher: &mut Fetcher,
         actions: &mut Actions,
-    ) {
+    ) -> bool {
         let now = node.get_time();
         if now < self.poll_at {
-            return;
+            return false;
         }
         let elapsed = now - std::mem::replace(&mut self.polled_at, now);
         self.poll_at = now + POLL_INTERVAL;
         self.end_challenges(node, peering, fetcher);
         let due_epochs = self.list_due_epochs(node, fetcher);
         if due_epochs.is_empty() && self.challenges.is_empty() {
-            self.is_limited_by_subnet_cap = false;
-            return self.tour.take().into_iter().for_each(|_| peering.end_tour(now, actions));
+            (self.is_limited_by_subnet_cap, self.tour) = (false, None);
+            return true;
         }
         let mut tour = self.tour.take().unwrap_or_else(|| HolderTour::new(now, peering));
         self.start_challenges(node, peering, fetcher, actions, &mut tour, due_epochs);
@@ -298,10 +320,11 @@ impl Saver {
                     .is_some()
         };
         let is_complete = !self.challenges.is_empty() && self.challenges.iter().all(are_samples_enough);
+        tour.is_complete = is_complete;
         if is_complete {
             tour.is_advancing = false;
         } else {
-            tour.poll(node, peering, fetcher, actions, &self.challenges);
+            tour.review_growth(node, peering, fetcher);
         }
         let is_waiting = fetcher.requests.iter_claims(Requester::Saving).next().is_some();
         for (&epoch, challenge) in &mut self.challenges {
@@ -328,6 +351,7 @@ impl Saver {
             }
         }
         self.tour = Some(tour);
+        true
     }
 
     /// Discards the challenges that have expired, or whose epoch has another proof.

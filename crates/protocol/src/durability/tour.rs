@@ -4,14 +4,13 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use super::challenge::{CHALLENGE_TIMEOUT, Challenge, MAX_CHALLENGE_DURATION};
-use crate::peers::Peering;
+use super::challenge::{CHALLENGE_TIMEOUT, MAX_CHALLENGE_DURATION};
+use crate::peers::{Peering, TourProgress};
 use crate::saved_rule::{Holder, Response, Verdict};
 use crate::state::fetcher::Fetcher;
 use crate::state::holders::{VerifiedHolders, describe_claim, list_holders_with};
 use crate::state::node::NodeState;
-use crate::wire::event::Actions;
-use crate::wire::ids::{ConnectionId, PeerKey};
+use crate::wire::ids::PeerKey;
 
 #[derive(Debug, Default)]
 pub(super) struct HolderTour {
@@ -26,6 +25,8 @@ pub(super) struct HolderTour {
     unclaimed_epoch: Option<u64>,
     /// Whether holders remain to be visited.
     pub is_advancing: bool,
+    /// Whether the samples suffice for every challenge if they are correct.
+    pub is_complete: bool,
 }
 
 impl HolderTour {
@@ -88,27 +89,15 @@ impl HolderTour {
         list_holders_with(node, peering, fetcher, epoch, verified, claims)
     }
 
-    pub(super) fn poll(
-        &mut self,
-        node: &NodeState,
-        peering: &mut Peering,
-        fetcher: &Fetcher,
-        actions: &mut Actions,
-        challenges: &BTreeMap<u64, Challenge>,
-    ) {
-        let now = node.get_time();
-        // The network has grown, and the samples of its earlier holders have expired.
+    /// Visits all holders again if the network has grown, since the samples of its earlier holders have expired.
+    pub(super) fn review_growth(&mut self, node: &NodeState, peering: &mut Peering, fetcher: &Fetcher) {
         if self.unclaimed_epoch.is_some_and(|epoch| self.has_enough_claims(node, peering, fetcher, epoch)) {
-            self.restart(now, peering);
+            self.restart(node.get_time(), peering);
         }
-        let finished_peers = fetcher.peers.iter().filter(|&(source, peer)| {
-            peer.info.is_outbound
-                && challenges.values().all(|challenge| !challenge.needs_sample(peering, source, peer))
-        });
-        let finished_connections = Vec::from_iter(finished_peers.map(|(source, _)| source));
-        let is_finished = |source: ConnectionId| finished_connections.contains(&source);
-        let progress = peering.poll_tour(now, is_finished, actions);
-        self.is_advancing = progress.is_advancing;
+    }
+
+    pub(super) fn record_visits(&mut self, peering: &Peering, fetcher: &Fetcher, progress: &TourProgress) {
+        self.is_advancing = progress.is_advancing && !self.is_complete;
         for (_, peer) in fetcher.peers.iter_listed(&progress.closed_connections) {
             let holder = describe_claim(peering, peer);
             if let Some(epochs) = peer.announcement.slice_epochs.last()

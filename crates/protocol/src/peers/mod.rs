@@ -47,6 +47,7 @@ pub(crate) use holdings::ReachedPeer;
 pub use listing::{Direction, PeerSummary};
 pub(crate) use search::HolderSearch;
 pub use status::{PeerReport, PeeringStatus};
+pub(crate) use visits::{TourProgress, VisitState};
 
 pub use crate::address::Scope;
 use crate::address::{Subnet, canonicalize_address};

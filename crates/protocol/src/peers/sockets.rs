@@ -27,7 +27,9 @@ impl Peering {
         let outbound_count =
             visit_count + (self.get_outbound_count() - visit_count).min(MAX_FOLLOWER_TARGET_COUNT);
         let used_count = outbound_count + self.count_attempts() + self.count_introduced_sockets(now);
-        FOLLOWER_SOCKET_COUNT.saturating_sub(used_count).min(self.count_free_descriptors())
+        (FOLLOWER_SOCKET_COUNT + self.tour.extra_socket_count)
+            .saturating_sub(used_count)
+            .min(self.count_free_descriptors())
     }
 
     /// The bound on introduced peers, attempts included. They take inbound slots.

@@ -16,6 +16,8 @@ use crate::wire::ids::ConnectionId;
 const VISIT_WINDOW_COUNT: usize = 32;
 /// A tour fills the outbound sockets up to this many. It leaves four of 64 for the other dials.
 const MAX_SOCKET_COUNT: usize = 60;
+/// Of an audit's further sockets, it leaves this many for the dials to inbound holders.
+const DIAL_BACK_SOCKET_COUNT: usize = 12;
 /// A visit is slow after this many delays of a slow dial, and may be closed after that many.
 const SLOW_VISIT_FACTOR: u32 = 2;
 const VISIT_TIMEOUT_FACTOR: u32 = 5;
@@ -27,6 +29,19 @@ pub(super) struct Tour {
     pub visits: BTreeMap<SocketAddr, Duration>,
     /// The addresses that have had their visit. A dial that failed or was refused is none.
     visited: FxHashSet<SocketAddr>,
+    /// The sockets that an audit adds to those of a following node.
+    pub extra_socket_count: usize,
+}
+
+/// What the users of a tour need of a visit whose peer has announced its holdings. The greatest one applies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum VisitState {
+    /// It may be closed.
+    Finished,
+    /// It may be closed after its timeout.
+    Awaited,
+    /// It stays open, and leaves the window.
+    Held,
 }
 
 /// The result of [`Peering::poll_tour`].
@@ -34,6 +49,8 @@ pub(super) struct Tour {
 pub(crate) struct TourProgress {
     /// Whether a visit is in progress and not slow, or an address that has never failed waits for one.
     pub is_advancing: bool,
+    /// Whether such an address has no socket.
+    pub is_waiting_for_socket: bool,
     /// The visits that have just ended.
     pub closed_connections: Vec<ConnectionId>,
 }
@@ -48,20 +65,43 @@ impl Peering {
         }
     }
 
-    /// Closes the visits, except those that the outbound target has room for.
+    pub(crate) fn is_touring(&self) -> bool {
+        self.tour.is_active
+    }
+
+    pub(crate) fn set_extra_socket_count(&mut self, count: usize) {
+        self.tour.extra_socket_count = count;
+    }
+
+    /// Closes the visits, except those that the outbound target has room for. Those of an audit are trimmed later, since
+    /// its result may start a repair or a fetch from them.
     pub(crate) fn end_tour(&mut self, now: Duration, actions: &mut Actions) {
-        self.tour = Tour::default();
+        if std::mem::take(&mut self.tour).extra_socket_count > 0 {
+            self.connections.iter_mut().for_each(|(_, connection)| connection.is_visit = false);
+        }
         for id in Vec::from_iter(self.iter_visits().map(|(id, _)| id)) {
             self.end_visit(now, id, actions);
         }
     }
 
+    /// Makes visits of the connections that would be trimmed, such as those of a finished rebuild.
+    pub(crate) fn adopt_surplus(&mut self, now: Duration) {
+        if now < self.maintenance.retain_until {
+            return;
+        }
+        for id in self.connections.select_surplus(now, self.get_target_count()) {
+            let Some(connection) = self.connections.get_mut(id) else { continue };
+            connection.is_visit = true;
+            self.tour.visits.insert(connection.info.address, now);
+        }
+    }
+
     /// Dials further addresses in the dialer's order, which no source of addresses controls. A visit stays open until
-    /// its socket is needed, and `is_finished` accepts it or it has timed out. A small network thus stays connected.
+    /// its socket is needed, and `get_state` allows that or it has timed out. A small network thus stays connected.
     pub(crate) fn poll_tour(
         &mut self,
         now: Duration,
-        is_finished: impl Fn(ConnectionId) -> bool,
+        get_state: impl Fn(ConnectionId) -> VisitState,
         actions: &mut Actions,
     ) -> TourProgress {
         let connections = BTreeMap::from_iter(self.iter_visits().map(|(id, visit)| (visit.info.address, id)));
@@ -73,9 +113,11 @@ impl Peering {
             let id = connections.get(address).copied();
             let is_announced =
                 |&id: &ConnectionId| self.connections.get(id).is_some_and(|visit| visit.holdings.is_some());
-            if id.filter(is_announced).is_some_and(&is_finished)
-                || now >= started_at + VISIT_TIMEOUT_FACTOR * slow_delay
-            {
+            let state = id.filter(is_announced).map_or(VisitState::Awaited, &get_state);
+            if state == VisitState::Held {
+                continue;
+            }
+            if state == VisitState::Finished || now >= started_at + VISIT_TIMEOUT_FACTOR * slow_delay {
                 closable.extend(id.map(|id| (started_at, id, *address)));
             } else {
                 prompt_count += usize::from(now < started_at + SLOW_VISIT_FACTOR * slow_delay);
@@ -85,7 +127,10 @@ impl Peering {
             return TourProgress { is_advancing: true, ..TourProgress::default() };
         }
         let usage = self.get_usage();
-        let mut candidates = find_candidates(now, &self.book, &usage, false, usize::MAX, &mut self.random);
+        // An audit must not count a holder as lost because of one failed dial.
+        let is_urgent = self.tour.extra_socket_count > 0;
+        let mut candidates =
+            find_candidates(now, &self.book, &usage, is_urgent, usize::MAX, &mut self.random);
         let due = &mut candidates.due;
         due.retain(|(address, _)| !self.tour.visited.contains(address));
         let has_fresh_address = due.iter().any(|(_, entry)| entry.failure_count == 0);
@@ -106,7 +151,9 @@ impl Peering {
                 self.end_visit(now, id, actions);
                 progress.closed_connections.push(id);
             }
-            if self.has_socket_for_visit(now) && self.book.authenticate(address) {
+            if !self.has_socket_for_visit(now) {
+                progress.is_waiting_for_socket = has_fresh_address;
+            } else if self.book.authenticate(address) {
                 self.tour.visits.insert(address, now);
                 self.start_dial(now, address, actions);
             }
@@ -120,8 +167,10 @@ impl Peering {
         let socket_count =
             self.config.max_outbound_count.saturating_sub(free_count) + self.count_introduced_sockets(now);
         let other_count = socket_count.saturating_sub(self.tour.visits.len());
+        let max_count =
+            MAX_SOCKET_COUNT + self.tour.extra_socket_count.saturating_sub(DIAL_BACK_SOCKET_COUNT);
         free_count > 0
-            && (socket_count < MAX_SOCKET_COUNT || self.tour.visits.len() < get_min_visit_count(other_count))
+            && (socket_count < max_count || self.tour.visits.len() < get_min_visit_count(other_count))
     }
 
     fn end_visit(&mut self, now: Duration, id: ConnectionId, actions: &mut Actions) {

@@ -49,7 +49,7 @@ impl Protocol {
 
     pub(super) fn run_challenge_pass(&mut self, epoch: u64) {
         self.schedule.request_review();
-        self.saver.poll(&mut self.node, &mut self.peering, &mut self.fetcher, &mut self.actions);
+        self.poll_tour(false);
         self.certificates.poll(
             &self.node,
             &mut self.peering,

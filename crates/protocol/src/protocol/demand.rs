@@ -51,7 +51,9 @@ pub(crate) enum PeerNeed {
     Searching,
     /// Enough dialed peers for a conclusive draw of clocks or of successors.
     DrawingWitnesses,
-    /// Holders of this epoch's slices, to check that it is saved or to audit it.
+    /// Only the visits of an audit.
+    Auditing,
+    /// Holders of this epoch that are connected at the same time, for a repair or for certificate shards.
     Checking { epoch: u64 },
     /// Holders of this epoch's slices and of later ones, to rebuild them.
     Rebuilding { epoch: u64, is_stalled: bool, is_peer_limited: bool, is_from_window: bool },
@@ -59,7 +61,7 @@ pub(crate) enum PeerNeed {
 
 impl PeerNeed {
     fn is_following(self) -> bool {
-        matches!(self, Self::Following | Self::Lagging | Self::Relaying)
+        matches!(self, Self::Following | Self::Auditing | Self::Lagging | Self::Relaying)
     }
 }
 
@@ -100,7 +102,7 @@ impl PeerDemand {
             _ => 0,
         };
         let (outbound_count, is_short) = match need {
-            PeerNeed::Following => (0, false),
+            PeerNeed::Following | PeerNeed::Auditing => (0, false),
             PeerNeed::Lagging => (SEARCH_OUTBOUND_COUNT, false),
             PeerNeed::Relaying => (RELAY_OUTBOUND_COUNT, false),
             PeerNeed::Searching => (SEARCH_OUTBOUND_COUNT, true),

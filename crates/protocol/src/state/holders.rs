@@ -174,15 +174,19 @@ pub(crate) fn has_too_few_claims(
     tally.get_verdict(&rule.coding) == Verdict::NotSaved
 }
 
-/// Whether only `max_holders_per_subnet` makes the claims of `epoch` too few.
+/// Whether only `max_holders_per_subnet` makes the claims of `epoch` too few, those of visited peers included.
 pub(crate) fn is_limited_by_subnet_cap(
     node: &NodeState,
     peering: &Peering,
     fetcher: &Fetcher,
     epoch: u64,
+    claims: BTreeMap<PeerKey, Holder>,
 ) -> bool {
-    !has_too_few_claims(node, peering, fetcher, epoch, u32::MAX)
-        && has_too_few_claims(node, peering, fetcher, epoch, node.config.max_holders_per_subnet)
+    let holders = list_holders_with(node, peering, fetcher, epoch, &VerifiedHolders::new(), claims);
+    let is_too_few =
+        |rule: SavedRule| rule.count_holders(&holders).get_verdict(&rule.coding) == Verdict::NotSaved;
+    let rule = node.config.get_saved_rule();
+    !is_too_few(SavedRule { max_holders_per_subnet: u32::MAX, ..rule }) && is_too_few(rule)
 }
 
 /// Returns whether `holders` prove that `epoch` is saved, and if so records the proof.

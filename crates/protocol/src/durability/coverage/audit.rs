@@ -4,6 +4,8 @@
 //! A soliton droplet verifies once all its neighbors but one are known, and then makes that one known. So a few
 //! plain copies start a peel that passes through one soliton droplet of almost every holder.
 
+mod visits;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -13,8 +15,10 @@ use cistern_code::{
 use rand::seq::IteratorRandom;
 use rangemap::RangeSet;
 
+pub(super) use self::visits::AuditNeeds;
+use self::visits::AuditVisits;
 use super::estimate::{LiveHolder, Tallies};
-use super::policy::{get_alarm_slice_count, get_audit_target_count, get_checked_holder_count};
+use super::policy::get_audit_target_count;
 use super::report::{AuditResult, AuditSummary};
 use super::schedule::AuditKind;
 use crate::durability::overlaps::sum_overlaps;
@@ -55,10 +59,6 @@ const LIMIT_PER_TARGET_SLICE: usize = 4;
 const MAX_REQUESTS_PER_CANDIDATE: usize = 3;
 /// A holder is no longer asked after this many requests that were refused as busy or cancelled as late.
 const MAX_BUSY_COUNT: u8 = 4;
-/// An audit replaces its pending holders at most this often. Each time leaves 40% of the liars' connections or fewer.
-const MAX_REPLACEMENT_COUNT: u8 = 2;
-/// With fewer of its outbound connections in use, the node has room for further holders without a replacement.
-const MIN_CONNECTED_PERCENT: usize = 75;
 /// A background audit dials no holder for this long, in which the connected ones show whether the network is busy.
 const BACKGROUND_DIAL_DELAY: Duration = Duration::from_secs(1);
 
@@ -93,6 +93,18 @@ struct Candidate {
     droplets: Vec<(DropletId, Vec<SymbolIndex>)>,
 }
 
+impl Candidate {
+    /// Whether its droplet is on time, arriving or being verified, within `timeout` of the request.
+    fn has_live_attempt(&self, node: &NodeState, fetcher: &Fetcher, timeout: Duration) -> bool {
+        let is_live = |pending: &PendingRequest| {
+            node.get_time() < self.requested_at + timeout
+                && (pending.lateness == Lateness::OnTime
+                    || pending.has_started() && pending.lateness != Lateness::Overdue)
+        };
+        self.attempt.is_some_and(|(id, _)| fetcher.requests.get(id).is_none_or(is_live))
+    }
+}
+
 pub(super) struct Audit {
     pub(super) epoch: u64,
     pub(super) kind: AuditKind,
@@ -114,9 +126,7 @@ pub(super) struct Audit {
     sample_durations: Vec<Duration>,
     pub(super) started_at: Duration,
     timeout: Duration,
-    /// When the audit started, or last replaced its pending holders.
-    dialing_since: Duration,
-    replacement_count: u8,
+    visits: AuditVisits,
     progress_at: Duration,
     /// When the candidates had last grown by `MIN_GROWTH_PERCENT`, and their number then.
     last_growth: (Duration, usize),
@@ -151,8 +161,7 @@ impl Audit {
             sample_durations: Vec::new(),
             started_at: node.get_time(),
             timeout,
-            dialing_since: node.get_time(),
-            replacement_count: 0,
+            visits: AuditVisits::default(),
             progress_at: node.get_time(),
             last_growth: (node.get_time(), 0),
             is_selection_due: false,
@@ -270,6 +279,7 @@ impl Audit {
     /// Adds the peers that have become candidates, and checks whether the other claimants can be dialed.
     pub(super) fn add_candidates(&mut self, node: &NodeState, peering: &mut Peering, fetcher: &Fetcher) {
         self.congested_holders.record_peers(peering, fetcher);
+        self.reconnect_candidates(peering, fetcher);
         let (dialable, undialed): (Vec<_>, Vec<_>) = (fetcher.peers.iter())
             .filter(|(_, peer)| peer.has_durable_slice(self.epoch) && !self.keys.contains(&peer.info.key))
             .partition(|(_, peer)| is_dialable(peering, peer));
@@ -412,25 +422,15 @@ impl Audit {
     /// while it answers others, counts as busy and cannot prolong the audit.
     /// So does one whose response is incomplete after `timeout_count` timeouts.
     fn count_live_attempts(&self, node: &NodeState, fetcher: &Fetcher, timeout_count: u32) -> usize {
-        let now = node.get_time();
+        let timeout = timeout_count * self.get_sample_timeout(node);
+        self.candidates.iter().filter(|candidate| candidate.has_live_attempt(node, fetcher, timeout)).count()
+    }
+
+    fn get_sample_timeout(&self, node: &NodeState) -> Duration {
         // Until a droplet has arrived, the local link may be the cause, and further requests would slow it more.
-        let timeout = (self.sample_durations.get(self.sample_durations.len() / 2))
-            .map_or((now - self.started_at) / 2, |&median| SAMPLE_TIMEOUT_FACTOR * median)
-            .max(MIN_SAMPLE_TIMEOUT);
-        let is_live = |pending: &PendingRequest, requested_at| {
-            now < requested_at + timeout_count * timeout
-                && (pending.lateness == Lateness::OnTime
-                    || pending.has_started() && pending.lateness != Lateness::Overdue)
-        };
-        let attempts = self
-            .candidates
-            .iter()
-            .filter_map(|candidate| Some((candidate.attempt?.0, candidate.requested_at)));
-        attempts
-            .filter(|&(id, requested_at)| {
-                fetcher.requests.get(id).is_none_or(|pending| is_live(pending, requested_at))
-            })
-            .count()
+        (self.sample_durations.get(self.sample_durations.len() / 2))
+            .map_or((node.get_time() - self.started_at) / 2, |&median| SAMPLE_TIMEOUT_FACTOR * median)
+            .max(MIN_SAMPLE_TIMEOUT)
     }
 
     /// Returns the tally of each epoch, and the verified holders that count.
@@ -445,7 +445,9 @@ impl Audit {
             let peer = fetcher.peers.get(candidate.connection);
             let response = match candidate.state {
                 SampleState::Passed => Response::Verified,
-                _ => peer.map_or(Response::Unresponsive, |peer| describe_claim(peering, peer).response),
+                _ => (peer.map(|peer| describe_claim(peering, peer)))
+                    .or_else(|| self.get_visited_claims().get(&candidate.key).copied())
+                    .map_or(Response::Unresponsive, |holder| holder.response),
             };
             Holder { response, ..candidate.holder }
         };
@@ -504,60 +506,12 @@ impl Audit {
     pub(super) fn is_finished(&self, node: &NodeState, peering: &Peering, fetcher: &Fetcher) -> bool {
         let now = node.get_time();
         let is_exhausted = now >= self.last_growth.0 + GROWTH_TIME && !self.is_selection_due;
-        let is_connecting = || {
-            let unannounced = fetcher.peers.iter().filter(|(_, peer)| peer.announcement.tip.is_none());
-            let mut keys = unannounced
-                .map(|(_, peer)| peer.info.key)
-                .chain(peering.iter_undialed_records().map(|record| record.key));
-            keys.any(|key| !self.keys.contains(&key))
-        };
         let is_quiet = (is_exhausted || now >= self.progress_at + QUIET_TIME)
             && self.count_live_attempts(node, fetcher, FINAL_TIMEOUT_COUNT) == 0
-            && (now >= self.dialing_since + MAX_DIAL_WAIT
-                || !is_connecting() && !self.has_deferred_candidate(now, fetcher));
+            && now >= self.visits.refill_until
+            && (now >= self.started_at + MAX_DIAL_WAIT
+                || !self.has_unvisited_peer(peering, fetcher) && !self.has_deferred_candidate(now, fetcher));
         self.has_reached_target || is_quiet || self.has_timed_out(node)
-    }
-
-    /// Continues a finished audit with other holders, and returns true, if those that gave no sample take the connections
-    /// that it needs. A third of late liars would else raise the alarm in a network of any size.
-    pub(super) fn replace_pending_holders(
-        &mut self,
-        node: &NodeState,
-        peering: &mut Peering,
-        fetcher: &Fetcher,
-        actions: &mut Actions,
-    ) -> bool {
-        let max_outbound_count =
-            get_checked_holder_count(&node.config.coding).min(node.config.peering.max_outbound_count);
-        if self.kind != AuditKind::Sampling
-            || self.is_background
-            || self.replacement_count == MAX_REPLACEMENT_COUNT
-            || self.has_timed_out(node)
-            || 100 * peering.get_outbound_count() < MIN_CONNECTED_PERCENT * max_outbound_count
-            || peering.iter_undialed_records().all(|record| self.keys.contains(&record.key))
-        {
-            return false;
-        }
-        let pending = self.candidates.iter().filter(|candidate| {
-            candidate.state != SampleState::Passed
-                && fetcher.peers.get(candidate.connection).is_some_and(|peer| peer.info.is_outbound)
-        });
-        let connections = Vec::from_iter(pending.map(|candidate| candidate.connection));
-        let AuditSummary { live_slice_count, busy_holder_count, .. } =
-            self.summarize(node, peering, fetcher).summary;
-        // Where most holders are busy, further dials would add to their load.
-        if connections.is_empty()
-            || !(busy_holder_count..get_alarm_slice_count(&node.config.coding)).contains(&live_slice_count)
-        {
-            return false;
-        }
-        for connection in connections {
-            peering.drop_peer(node.now, connection, "gave an audit no sample", actions);
-        }
-        let now = node.get_time();
-        (self.dialing_since, self.progress_at, self.last_growth) = (now, now, (now, self.candidates.len()));
-        self.replacement_count += 1;
-        true
     }
 
     /// Whether a holder was never asked, because another request has failed and its retry time has not come.

@@ -25,7 +25,7 @@ pub use report::{
 pub use crate::state::config::CoverageConfig;
 pub use crate::state::repair_lists::MAX_REPAIR_DROPLET_COUNT;
 
-use self::audit::Audit;
+use self::audit::{Audit, AuditNeeds};
 use self::estimate::{Tallies, find_lowest};
 use self::repair::Repairer;
 use self::report::AuditResult;
@@ -37,7 +37,7 @@ use crate::history::manifests::{JoinCause, SliceJoin};
 use crate::history::reads::Reads;
 use crate::history::rebuild::Rebuild;
 use crate::history::streams::Streams;
-use crate::peers::Peering;
+use crate::peers::{Peering, TourProgress};
 use crate::saved_rule::{Tally, Verdict};
 use crate::state::fetcher::Fetcher;
 use crate::state::holders::is_limited_by_subnet_cap;
@@ -107,6 +107,35 @@ impl Coverage {
     pub(crate) fn get_epoch(&self, node: &NodeState) -> Option<u64> {
         let audit = self.audit.as_ref().filter(|audit| audit.needs_holders(node.get_time()));
         audit.map(|audit| audit.epoch).or_else(|| self.repairer.get_epoch())
+    }
+
+    /// The epoch of the present or the next repair, unless an audit precedes it.
+    pub(crate) fn find_repaired_epoch(&self) -> Option<u64> {
+        self.repairer.get_epoch().filter(|_| self.audit.is_none())
+    }
+
+    pub(crate) fn is_visit_review_due(&self, now: Duration) -> bool {
+        self.audit.as_ref().is_some_and(|audit| audit.is_visit_review_due(now))
+    }
+
+    pub(crate) fn review_visits(
+        &mut self,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &Fetcher,
+    ) -> Option<AuditNeeds> {
+        let audit = self.audit.as_mut().filter(|audit| audit.needs_holders(node.get_time()))?;
+        Some(audit.review_visits(node, peering, fetcher))
+    }
+
+    pub(crate) fn record_visits(
+        &mut self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
+        progress: &TourProgress,
+    ) {
+        self.audit.iter_mut().for_each(|audit| audit.record_visits(node, peering, fetcher, progress));
     }
 
     /// Whether an audit or a repair is in progress.
@@ -250,10 +279,7 @@ impl Coverage {
         {
             audit.request_droplets(node, fetcher, actions, session);
         }
-        if (is_tick || audit.has_reached_target)
-            && audit.is_finished(node, peering, fetcher)
-            && !audit.replace_pending_holders(node, peering, fetcher, actions)
-        {
+        if (is_tick || audit.has_reached_target) && audit.is_finished(node, peering, fetcher) {
             let result = audit.summarize(node, peering, fetcher);
             if let Some(audit) = self.take_audit(node, peering, fetcher, actions) {
                 self.apply_result(node, peering, fetcher, actions, result, &audit);
@@ -402,7 +428,8 @@ impl Coverage {
                 AuditKind::Sampling => tally.get_required_count(&coding).max(get_alarm_slice_count(&coding)),
                 AuditKind::Census => tally.get_required_count(&coding),
             });
-        self.is_limited_by_subnet_cap = is_limited_by_subnet_cap(node, peering, fetcher, epoch);
+        self.is_limited_by_subnet_cap =
+            is_limited_by_subnet_cap(node, peering, fetcher, epoch, audit.get_visited_claims().clone());
         if kind == AuditKind::Sampling {
             tracing::info!(epoch, live_slice_count, "audited an epoch");
             self.record_saved_epochs(node, peering, fetcher, actions, audit, select_verdict(Verdict::Saved));

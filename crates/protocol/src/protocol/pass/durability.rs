@@ -14,9 +14,9 @@ impl Protocol {
 
     pub(super) fn poll_proofs(&mut self, is_tick: bool) {
         let Self { node, peering, fetcher, actions, .. } = self;
-        self.saver.poll(node, peering, fetcher, actions);
         self.drain.iter_mut().for_each(|drain| drain.poll(node, peering, fetcher, actions));
         self.coverage.poll(node, peering, fetcher, actions, &self.rebuild, &mut self.reads, is_tick);
+        self.poll_tour(is_tick);
     }
 
     /// Ends the join only on current offers: a node that has its slices can be ready between two reviews of them.

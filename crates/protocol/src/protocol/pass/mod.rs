@@ -8,6 +8,7 @@ mod role;
 mod schedule;
 mod selection;
 mod tip;
+mod tour;
 
 use self::schedule::DueWork;
 pub(super) use self::schedule::Schedule;

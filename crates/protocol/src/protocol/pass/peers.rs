@@ -38,10 +38,12 @@ impl Protocol {
                 is_peer_limited: may_replace_peers && self.rebuild.is_peer_limited,
                 is_from_window: self.needs.window.epochs.contains(&epoch),
             }
-        } else if let Some(epoch) = self.coverage.get_epoch(node).or_else(find_partial_epoch) {
+        } else if let Some(epoch) = self.coverage.find_repaired_epoch().or_else(find_partial_epoch) {
             PeerNeed::Checking { epoch }
         } else if let Some(epoch) = self.certificates.find_searched_epoch(node) {
             PeerNeed::Checking { epoch }
+        } else if self.coverage.get_epoch(node).is_some() {
+            PeerNeed::Auditing
         } else if !self.manifests.join.get_deferred_epochs().is_empty() {
             // The join finds its own holders, and a search for a newer tip would replace them.
             PeerNeed::Following

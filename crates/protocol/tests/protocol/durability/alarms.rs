@@ -260,18 +260,6 @@ fn late_holders_do_not_hide_the_alarm_of_an_epoch_that_is_still_saved() {
 }
 
 #[test]
-fn an_audit_replaces_late_holders_that_take_its_connections() {
-    let mut network = create_auditor(MIN_SAVED_SLICES);
-    network.add_holders(0..7, Honest).add_holders(7..12, Busy).add_records(20..40);
-    network.protocol.request_audit(None);
-    while network.run_for(1).disconnect_count < 5 {
-        assert_eq!(network.get_status().coverage.audit_count, 0);
-    }
-    let coverage = network.run_for(20).add_holders(20..25, Honest).run_for(10).get_status().coverage;
-    assert!(coverage.audit_count == 1 && coverage.live_slice_count >= Some(8), "{coverage:?}");
-}
-
-#[test]
 fn late_holders_raise_the_alarm_on_a_link_that_cannot_finish_an_audit() {
     let mut network = create_auditor(100);
     network.add_holders(0..95, Slow).add_holders(95..140, Dripping).run_for(1).step =

@@ -67,6 +67,8 @@ pub struct Network {
     pub last_window: Option<RangeSet<u64>>,
     /// The slice and the behavior of the holders that accept a dial, by the index of their record.
     pub listeners: BTreeMap<u8, (u8, Behavior)>,
+    /// The index of the one that also offers all epochs raw.
+    pub raw_listener: Option<u8>,
     /// The dials that those have accepted, the connections of them that are open, and the most at any time.
     pub dial_count: u32,
     pub socket_count: usize,
@@ -135,6 +137,7 @@ impl Network {
             events: Vec::new(),
             last_window: None,
             listeners: BTreeMap::new(),
+            raw_listener: None,
             dial_count: 0,
             socket_count: 0,
             max_socket_count: 0,

@@ -15,7 +15,7 @@ pub fn add_advertised_peer(network: &mut Network, index: u8, slice: u8) -> Conne
     let signing_key = SigningKey::from_bytes(&[index; 32]);
     let record = PeerRecord::sign(&signing_key, ([127, 2, index, 1], 1000).into(), slice.into(), 0);
     let first_index = network.events.len();
-    let connection = network.add_peer(slice.into(), Honest, None, true, false);
+    let connection = network.add_peer(slice.into(), Honest, None, true, network.raw_listener == Some(index));
     for event in &mut network.events[first_index..] {
         match event {
             Event::Connected { key, address, .. } => (*key, *address) = (record.key, record.address),

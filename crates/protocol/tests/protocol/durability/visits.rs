@@ -84,3 +84,49 @@ fn holders_that_appear_after_failed_tours_save_the_epoch_at_once() {
     assert!(add_listeners(&mut network, 1..75, Honest).run_for(200).pruned_epochs.is_empty());
     assert_eq!(add_listeners(&mut network, 75..85, Honest).run_for(10).pruned_epochs, [0]);
 }
+
+/// Returns a node that has only its slice of one epoch, and starts an audit.
+fn create_auditor(min_saved_slices: u32) -> Network {
+    let mut network = Network::with_config(1, create_inventory(0..0), |config| {
+        config.coding.min_saved_slices = min_saved_slices
+    });
+    network.answers_pings = true;
+    network.add_holders(0..1, Honest).protocol.request_audit(None);
+    network
+}
+
+#[test]
+fn audit_reaches_its_target_within_the_socket_limit_beside_a_third_of_liars() {
+    for behavior in [Honest, Corrupt, Busy, Silent, Dripping] {
+        let mut network = create_auditor(100);
+        add_listeners(add_listeners(&mut network, 1..140, Honest), 140..210, behavior);
+        while network.run_for(1).get_status().coverage.audit_count == 0 {}
+        let status = network.run_for(1).get_status();
+        assert!(status.coverage.live_slice_count >= Some(130), "{behavior:?}: {:?}", status.coverage);
+        assert_eq!((status.coverage.coverage_alarm, status.saved_height), (None, Some(1)), "{behavior:?}");
+        assert!(
+            network.max_socket_count <= 2 * MAX_SOCKET_COUNT,
+            "{behavior:?}: {}",
+            network.max_socket_count
+        );
+        assert!(network.run_for(30).socket_count <= 11, "{behavior:?}: {}", network.socket_count);
+    }
+}
+
+#[test]
+fn audit_counts_every_holder_of_a_network_that_is_too_small() {
+    let mut network = create_auditor(200);
+    let coverage = add_listeners(&mut network, 1..190, Honest).run_for(90).get_status().coverage;
+    assert!(coverage.live_slice_count >= Some(189) && coverage.coverage_alarm.is_some(), "{coverage:?}");
+    assert!(network.max_socket_count <= 2 * MAX_SOCKET_COUNT, "{}", network.max_socket_count);
+}
+
+#[test]
+fn audit_keeps_its_visit_to_the_only_raw_holder() {
+    for raw_index in [2, 50, 100, 149] {
+        let mut network = create_auditor(200);
+        network.raw_listener = Some(raw_index);
+        add_listeners(&mut network, 1..150, Honest).run_for(20);
+        assert_eq!(network.inventory.raw_heights, create_set(0..BLOCKS_PER_EPOCH), "{raw_index}");
+    }
+}

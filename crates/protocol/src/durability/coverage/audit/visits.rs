@@ -1,0 +1,181 @@
+//! Which visits an audit still needs, and what the closed ones have claimed. See `journal/holder-visits.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::{
+    Audit, Candidate, FINAL_TIMEOUT_COUNT, MAX_BUSY_COUNT, MIN_SAMPLE_TIMEOUT, QUIET_TIME, SampleState,
+    get_size_limit,
+};
+use crate::durability::coverage::policy::get_checked_holder_count;
+use crate::durability::coverage::schedule::AuditKind;
+use crate::fetch::Peer;
+use crate::peers::{Peering, TourProgress, VisitState};
+use crate::saved_rule::Holder;
+use crate::state::fetcher::Fetcher;
+use crate::state::holders::describe_claim;
+use crate::state::node::NodeState;
+use crate::wire::ids::{ConnectionId, PeerKey};
+
+/// The sockets that an audit may open beside those of a following node.
+const AUDIT_SOCKET_COUNT: usize = 64;
+/// Each review may rank the whole address book.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Debug, Default)]
+pub(super) struct AuditVisits {
+    /// When the next review is due. The first starts the tour.
+    review_at: Option<Duration>,
+    /// The peers whose visit the tour has closed.
+    closed_keys: BTreeSet<PeerKey>,
+    /// Those of them that announced the epoch.
+    claims: BTreeMap<PeerKey, Holder>,
+    /// The outbound peers that offer unsaved epochs which the node lacks. Any of them may have the only raw copy.
+    raw_sources: BTreeSet<ConnectionId>,
+    /// Whether a candidate keeps its socket for a sample.
+    is_holding_candidate: bool,
+    /// Until this time, further candidates may take the sockets of earlier ones.
+    pub(super) refill_until: Duration,
+}
+
+/// What an audit needs of the tour.
+pub(crate) struct AuditNeeds {
+    /// The state of each connection that is not `Awaited`.
+    pub(crate) states: BTreeMap<ConnectionId, VisitState>,
+    pub(crate) socket_count: usize,
+    pub(crate) needs_dials: bool,
+}
+
+impl Audit {
+    pub(in crate::durability::coverage) fn is_visit_review_due(&self, now: Duration) -> bool {
+        self.visits.review_at.map_or(self.needs_holders(now), |review_at| now >= review_at)
+    }
+
+    pub(in crate::durability::coverage) fn review_visits(
+        &mut self,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &Fetcher,
+    ) -> AuditNeeds {
+        if self.visits.review_at.replace(node.get_time() + REVIEW_INTERVAL).is_none() {
+            peering.start_tour(node.get_time());
+        }
+        let max_holder_count = get_checked_holder_count(&node.config.coding);
+        self.update_raw_sources(
+            node,
+            fetcher,
+            max_holder_count.min(node.config.peering.max_outbound_count) / 3,
+        );
+        // The symbols of further holders then make the remaining samples verifiable.
+        let is_stalled = (!self.is_selection_due || node.get_time() >= self.progress_at + QUIET_TIME / 2)
+            && self.count_live_attempts(node, fetcher, 1) == 0;
+        let timeout = self.get_sample_timeout(node);
+        let mut states = BTreeMap::from_iter(self.candidates.iter().filter_map(|candidate| {
+            let peer = fetcher.peers.get(candidate.connection)?;
+            let is_response_due = candidate.attempt.is_some()
+                && (node.get_time() < candidate.requested_at + MIN_SAMPLE_TIMEOUT
+                    || candidate.has_live_attempt(node, fetcher, FINAL_TIMEOUT_COUNT * timeout));
+            let is_request_due = candidate.attempt.is_none() && candidate.busy_count < MAX_BUSY_COUNT;
+            match self.needs_sample(candidate, peer) {
+                _ if is_response_due => Some((candidate.connection, VisitState::Held)),
+                true if is_request_due && !is_stalled => Some((candidate.connection, VisitState::Held)),
+                true => None,
+                false => Some((candidate.connection, VisitState::Finished)),
+            }
+        }));
+        self.visits.is_holding_candidate = states.values().any(|&state| state == VisitState::Held);
+        states.extend(self.visits.raw_sources.iter().map(|&source| (source, VisitState::Held)));
+        // Where most holders are busy, further dials would add to their load.
+        let unsampled = self.candidates.iter().filter(|candidate| {
+            candidate.state == SampleState::Pending && !self.passed_slices.contains(&candidate.holder.slice)
+        });
+        AuditNeeds {
+            states,
+            socket_count: AUDIT_SOCKET_COUNT + self.visits.raw_sources.len(),
+            needs_dials: unsampled.count() < max_holder_count
+                && self.candidates.len().max(self.request_count) < get_size_limit(node),
+        }
+    }
+
+    fn needs_sample(&self, candidate: &Candidate, peer: &Peer) -> bool {
+        self.kind == AuditKind::Sampling
+            && match candidate.state {
+                SampleState::Pending => !self.passed_slices.contains(&candidate.holder.slice),
+                SampleState::Passed => {
+                    candidate.live.repair_droplets.is_empty()
+                        && peer.announcement.repair_epochs.contains(&self.epoch)
+                }
+                SampleState::Failed => false,
+            }
+    }
+
+    fn update_raw_sources(&mut self, node: &NodeState, fetcher: &Fetcher, max_count: usize) {
+        let (local, sources) = (&node.local, &mut self.visits.raw_sources);
+        let is_source = |peer: &Peer| {
+            peer.info.is_outbound
+                && (local.iter_contained_epochs(&peer.unsaved_heights))
+                    .any(|epochs| local.get_complete_raw_epochs().gaps(&epochs).next().is_some())
+        };
+        sources.retain(|&source| fetcher.peers.get(source).is_some_and(is_source));
+        for (source, _) in fetcher.peers.iter().filter(|(_, peer)| is_source(peer)) {
+            if sources.len() < max_count {
+                sources.insert(source);
+            }
+        }
+    }
+
+    pub(in crate::durability::coverage) fn record_visits(
+        &mut self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
+        progress: &TourProgress,
+    ) {
+        let visits = &mut self.visits;
+        let mut is_refilling = progress.is_waiting_for_socket && visits.is_holding_candidate;
+        for (_, peer) in fetcher.peers.iter_listed(&progress.closed_connections) {
+            visits.closed_keys.insert(peer.info.key);
+            if peer.has_durable_slice(self.epoch) {
+                visits.claims.insert(peer.info.key, describe_claim(peering, peer));
+            }
+            is_refilling |= self.keys.contains(&peer.info.key);
+        }
+        if is_refilling {
+            visits.refill_until = node.get_time() + QUIET_TIME;
+        }
+    }
+
+    pub(in crate::durability::coverage) fn get_visited_claims(&self) -> &BTreeMap<PeerKey, Holder> {
+        &self.visits.claims
+    }
+
+    /// Moves each candidate that has reconnected to its new connection. It keeps its sample and its refusals.
+    pub(super) fn reconnect_candidates(&mut self, peering: &Peering, fetcher: &Fetcher) {
+        let peers = fetcher.peers.iter().filter(|(_, peer)| super::is_dialable(peering, peer));
+        let peers = BTreeMap::from_iter(peers.map(|(connection, peer)| (peer.info.key, (connection, peer))));
+        for candidate in self.candidates.iter_mut().filter(|candidate| candidate.attempt.is_none()) {
+            if let Some(&(connection, peer)) = peers.get(&candidate.key)
+                && peer.has_durable_slice(self.epoch)
+                && (peer.announcement.slice, peer.info.address.ip())
+                    == (candidate.holder.slice, candidate.holder.ip)
+            {
+                candidate.connection = connection;
+            }
+        }
+    }
+
+    /// Whether a known peer has yet to announce its holdings, or has disconnected before its sample.
+    pub(super) fn has_unvisited_peer(&self, peering: &Peering, fetcher: &Fetcher) -> bool {
+        let is_sampling = self.kind == AuditKind::Sampling;
+        let interrupted = self.candidates.iter().filter(|candidate| {
+            is_sampling && candidate.state == SampleState::Pending && candidate.busy_count < MAX_BUSY_COUNT
+        });
+        let interrupted_keys = BTreeSet::from_iter(interrupted.map(|candidate| candidate.key));
+        let mut unannounced = fetcher.peers.iter().filter(|(_, peer)| peer.announcement.tip.is_none());
+        unannounced.any(|(_, peer)| !self.keys.contains(&peer.info.key))
+            || peering.iter_undialed_records().any(|record| {
+                !self.visits.closed_keys.contains(&record.key)
+                    && (!self.keys.contains(&record.key) || interrupted_keys.contains(&record.key))
+            })
+    }
+}
