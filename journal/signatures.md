@@ -48,6 +48,9 @@ The library exports neither coordinates nor vector additions, so the field and t
 that the lanes do not confirm is verified again by the library, so a defect cannot ban an honest peer. A property test compares the
 points with the library's, with torsion too. Other CPUs keep the scalar tables, and so do not reach 2 ms on a busy machine.
 
+On 32 idle cores, 97aaa04f took 3.8 to 4.0 CPU ms in an import and 4.0 to 4.3 in a rebuild, against 5.6 to 5.8 and 4.6 to 4.8 for 0.2.0. That
+run did not print its processor's flags. The next machine of the same kind had no IFMA, which is the probable cause: the lanes have not been timed on many cores.
+
 ## Threads
 
 `Store::verify_certificates` uses the rayon pool from 16 KiB of certificates on. Splitting each certificate instead would also speed up

@@ -81,6 +81,15 @@ On 32 idle cores, three alternating runs each; CPU seconds. ddd2fdb1 has every c
 | ddd2fdb1 | 638, 566, 571 | 611, 475, 478 | 1.07 |
 | d449e94, the first version | 924, 861, 850 | 750, 683, 692 | 1.095 |
 
+Then with the shaper's row, wider wake-up moderation and the default profile, in a second comparison:
+
+| Commit | Slowest newcomer, s | Holders | Newcomers | Newcomers' download | Returning nodes' download |
+| --- | --- | --- | --- | --- | --- |
+| 154397d4 | 42.8, 40.5, 40.1 | 568, 549, 518 | 537, 493, 460 | 1.076 | 1.14 |
+| d449e94 | 70.6, 69.9, 60.5 | 933, 942, 801 | 730, 721, 645 | 1.096 | 1.12 |
+
+The medians have a ratio of 0.58, and the pairs 0.61, 0.58 and 0.66. The targets of 40 s and 450 CPU s are still missed, and the cores still 95% busy.
+
 ### Fewer echoes
 
 `serve/modem_tests.rs` has the rivals' use of a 3 MB/s uplink, with all clients replying and with a third silent.

@@ -54,6 +54,20 @@ fail, so a fast holder stays idle with every joiner that it can reach. In `dunme
 
 Its first version had no sealed epoch, and reached 15: a node that lacks only the unsealed tail is no joiner.
 
+## The tail of undialable newcomers
+
+In `dunmere-undialable-joiners` the uplinks are 98% busy for two minutes. Newcomers get 11 MB/s until the returning nodes are done, and then their downlinks
+limit them while a tenth of the uplinks idle. New bodies for liars take 12% of all upload. Flatter weights in `compute_weight` were tried, one run each:
+
+| Weight, for `r` = history over what is left | Newcomers, s | Returning nodes, s | `dunmere`: the same |
+| --- | --- | --- | --- |
+| Square root of `r`, as built | 166 | 139 | 138 for the slowest, at 61f97855 |
+| Fourth root | 165 | 140 | 137, 121 |
+| Square root of `r / 8`, and at least 1; a later build | 160.2 | 141 | Not run |
+
+The guess that the weights cause the tail was mostly wrong: a returning node is barely slower without them. None meets 160 s, and builds differ by 5 s
+from noise, so the square root stays. The largest avoidable row is the poisoners' 7%, twice that of `dunmere`; why was not traced.
+
 ## Results of 0.2.0 on harder stampedes
 
 | `scenarios/simulated/` | Slowest joiner | Limit | Other |
