@@ -33,8 +33,12 @@ reason that archived slices are: the archive stays until `verify --archive` has 
 because the id in an announcement can be out of date. The archive encodes a whole bundle for each response. A cache would need 27 MB for each interval at
 which some volunteer is, and was not built. Archived intervals are not audited: under 64 holders would make each volunteer restore them raw.
 
+With a tenth of the nodes of `scenarios/archive.toml` as processes on 3 cores, no events, and 67 signatures a block, all 30 volunteers ended with
+one shard of each interval in two runs, and moved at most 1.08 times what they kept. They verified only the unsealed interval and the checkpoints.
+
 ## What failed
 
+- The copy first waited only for a reliable archive. A crowd keeps it busy, so 6 of 30 volunteers fetched whole bundles once they had their slices.
 - The first version gave a shard its index only at the prune. That replaced a shard which peers had counted, and a test of the store
   caught it. The index now applies from the first encoding, and changes only if the slice id has changed since.
 - Setting up 300 nodes by encoding each one's shard did not finish: every call computes all 1,024. One pass now yields any number.

@@ -49,5 +49,8 @@ joiners took up to 3.0 times the limit of their own id (90th percentile 1.3), an
 - **A limit that is too low.** It divides all holders' uplinks among an id's joiners, although half of the simultaneous opens fail. The joiner that took 55 s
   against 22 s could reach 9 Mbit/s of its id's 35, and that was the one dialable holder, which two other joiners needed too.
 
+With manifest keys and seed 7719, the crowd ended in 53 s against 94 s. Single joiners took up to 3.8 times their limit, and downloaded up to 1.26 slices.
+The routers' scenario with keys and seed 5207 had a median of 38 s, a worst of 110 s and a worst download of 1.064.
+
 Not tried: holders that keep a connection to a dialable holder of their id, which could then introduce them all at once. A run with four times the history,
 to show the fixed cost shrink, did not end in 15 minutes on a loaded host.

@@ -71,7 +71,8 @@ Measuring each kind of join then showed three errors that were the estimate's ow
 | An epoch that was rebuilt, and whose slice was not stored yet, was subtracted twice | It is no copy | The same, and a rebuild from holders of 1 Mbit/s | 81%, 82% | Under 25% |
 | The wait for the first droplet, and an archive's outage, lowered the rate for half as long again | The rate restarts when a holder arrives. Without one there is no estimate. | 30 volunteers and an outage of 20 s | Over 1,000 times | Not measured |
 
-A copy from one holder of 1.5 Mbit/s is within 18%. Volunteers that share an archive of 100 Mbit/s had a 90th percentile of 10%.
+A copy from one holder of 1.5 Mbit/s is within 18%. Volunteers that share an archive of 100 Mbit/s had a 90th percentile of 10% and a worst of 80%. So had joiners
+behind routers, with a worst of 66%. In the crowd the median error is still 34%.
 
 What remains is no error of measurement. The rate itself changes when a search finds a holder behind a router, when another joiner of the id
 ends, and when an archive stops. In the crowd below, a join lasts 20 s and the search 10 to 25 s, so its first fifth ends before the holders are known.

@@ -153,6 +153,11 @@ impl ShardCopier {
             }
             offers.push((connection, intervals));
         }
+        // A crowd keeps an archive busy, which is no reason to download whole bundles from it.
+        let archived_intervals = list_epoch_intervals(node, &node.list_archived_epochs());
+        for (_, intervals) in &archive_offers {
+            self.deferred_intervals.extend(intervals.intersection(&archived_intervals));
+        }
         // An archive encodes the whole bundle for each shard, so a reliable holder goes first.
         archive_offers.iter_mut().for_each(|offer| offer.1 = subtract_ranges(&offer.1, &expected_intervals));
         self.request_shards(node, fetcher, actions, shard_bytes, &holder_offers, |interval| {
