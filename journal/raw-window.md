@@ -52,3 +52,9 @@ if most of the holders that it has dialed offer them. With default parameters on
 Epochs in the window have no proof yet, so `saved_height` lags by them. They do not count toward `unsaved_epoch_count`.
 Those that leave the window at once, after the first POST since a start, at a drain or when it shrinks by several epochs, are announced
 as unsaved until they are proven, so peers may fetch up to six hours of blocks.
+
+## On processes
+
+`checks/regressions/windows_beside_released_nodes.py` runs three upgraded nodes beside three of 6f1e2f3, with 11.6 GB of history in epochs of 6 MiB.
+In one run, the upgraded ones kept two epochs raw through seven seals, in 167.5 MB of a cap of 176.3 MB, and the others pruned them. A node that had
+missed two epochs had them within 2 s, although six slices rebuild nothing. With 9.8 GB the window kept only one epoch: the spare space is 0.18% of history.
