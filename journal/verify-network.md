@@ -44,7 +44,8 @@ release 0.2.0 cannot answer a sample for a manifest, so while they are needed ea
 
 - `--from-epoch` and `--until-epoch` select a range. With the first, an archive may start at any block up to that epoch, and the earlier
   headers come from peers. Without the second, `--network` needs a recent tip.
-- `--work-dir` keeps the headers and the proofs, so the same command resumes for a day after a kill or a failure. A check that passes
+- `--work-dir` keeps the headers and the proofs, so the same command resumes for a day after a kill or an error, and proves one epoch again. A first
+  version also kept the proofs of a failed check, so a narrower range then passed with no holder alive. A check with any verdict now
   forgets its proofs.
 - Up to 32 epochs are challenged in one round trip. If nothing progresses for `--timeout-s`, the check ends. After the first proof it
   waits three times as long, continues with later epochs, and ends only at the second stall in a row.

@@ -45,7 +45,7 @@ pub(crate) struct HistoryOptions {
     #[arg(long, value_name = "EPOCH", requires = "history")]
     until_epoch: Option<u64>,
 
-    /// Keep the headers and the progress here, so that the same command resumes within a day [default: a temporary directory]
+    /// Keep the headers and the progress here, so that the same command resumes an interrupted check within a day [default: a temporary directory]
     #[arg(long, value_name = "DIRECTORY", value_parser = create_path_parser(), requires = "history")]
     work_dir: Option<PathBuf>,
 
@@ -92,7 +92,11 @@ pub(crate) fn verify_history(
     let mut reporter = ProgressReporter::new(progress_bars);
     let report_progress = move |progress| reporter.update(|| describe_progress(progress, archive_bytes));
     let text = if network {
-        describe_network(&check_network(&config, report_progress).map_err(convert_error)?, min_count)
+        describe_network(
+            &check_network(&config, report_progress).map_err(convert_error)?,
+            until_epoch,
+            min_count,
+        )
     } else {
         let inputs = inputs.into_iter().map(create_input).collect();
         describe_archive(&check_archive(&config, inputs, report_progress).map_err(convert_error)?, min_count)
@@ -122,7 +126,11 @@ fn describe_progress(progress: CheckProgress, archive_bytes: u64) -> Progress {
     }
 }
 
-fn describe_network(report: &CheckReport, min_count: u32) -> Result<String, Unavailable> {
+fn describe_network(
+    report: &CheckReport,
+    until_epoch: Option<u64>,
+    min_count: u32,
+) -> Result<String, Unavailable> {
     let CheckReport { epochs, heights, manifest_epoch_count, .. } = report;
     if let Some(shortfall) = &report.shortfall {
         return Err(Unavailable(format!(
@@ -131,11 +139,11 @@ fn describe_network(report: &CheckReport, min_count: u32) -> Result<String, Unav
             describe_shortfall(report, shortfall)
         )));
     }
-    if epochs.is_empty() {
+    if epochs.is_empty() || until_epoch.is_some_and(|epoch| epoch >= epochs.end) {
         return Err(Unavailable(format!(
             "{}: epoch {} is not sealed",
             CoverageVerdict::NotChecked,
-            epochs.start
+            epochs.end
         )));
     }
     Ok(format!(

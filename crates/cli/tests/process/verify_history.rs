@@ -3,7 +3,7 @@
 use cistern_ledger::CodingParameters;
 
 use crate::coverage::run_command;
-use crate::support::{RunningNode, TestChain, Workspace, wait_until};
+use crate::support::{RunningNode, TestChain, Workspace, create_command, wait_until};
 
 /// Three epochs of 256 blocks, and a tail.
 const BLOCK_COUNT: u64 = 780;
@@ -53,6 +53,12 @@ fn network_is_safe_on_samples_that_match_the_manifests_and_at_risk_without_a_hol
          basis: 2 of them rest on their manifests, and 0 were checked against the headers\n"
     );
     run_command(&workspace, &format!("{verify} --from-epoch 3"), 3, "not checked yet: epoch 3 is not sealed");
+    run_command(
+        &workspace,
+        &format!("{verify} --until-epoch 9"),
+        3,
+        "not checked yet: epoch 3 is not sealed",
+    );
     run_command(&workspace, &format!("{verify} --from-epoch 3 --until-epoch 2"), 2, "is below --from-epoch");
 
     // A finished check leaves nothing to resume from.
@@ -98,8 +104,38 @@ fn archive_check_takes_a_range_continues_after_a_stall_and_resumes() {
         "epoch 1 (heights 256 to 511) needs 3 distinct slices, and peers claim 2; proven are the epochs 0-0, 2-2",
     );
 
+    // The failed check has left an empty record. This one is killed while it waits for epoch 1.
+    let read_record = || std::fs::read(workspace.get_path("check/unfinished-check")).unwrap();
+    let empty_record = read_record();
+    let mut command = create_command(&format!("{verify} --work-dir check --timeout-s 600 --archive archive"));
+    let mut process = command.current_dir(workspace.get_path("")).spawn().unwrap();
+    wait_until(|| (read_record() != empty_record).then_some(()));
+    process.kill().unwrap();
+    process.wait().unwrap();
+
     restart_last_holder(&mut nodes, &|| move_slice("1.slice", "data2/slices/0000000001.slice"));
-    let text =
-        run_command(&workspace, &resumable, 0, "resuming a check that has proven the epochs {0..1, 2..3}");
+    let text = run_command(&workspace, &resumable, 0, "resuming a check that has proven the epochs {");
     assert!(text.starts_with("saved: heights 0 to 767 (3 sealed epochs)"), "{text}");
+}
+
+#[test]
+fn proofs_of_a_failed_check_do_not_pass_a_later_one_without_holders() {
+    let (workspace, mut nodes) = start_network();
+    nodes.pop();
+    std::fs::remove_file(workspace.get_path("data2/slices/0000000002.slice")).unwrap();
+    let peer = format!("--peer {}", nodes[0].listen_address);
+    nodes.push(RunningNode::start(workspace.create_node_command(&format!("node --data-dir data2 {peer}"))));
+    let key = nodes[2].get_status()["node_key"].take();
+    wait_until(|| {
+        nodes[0].get_json("/v1/peers").1["peers"]
+            .as_array()?
+            .iter()
+            .any(|peer| peer["key"] == key)
+            .then_some(())
+    });
+    let verify =
+        format!("verify --config config.toml {peer} --work-dir check --timeout-s 3 --archive archive");
+    run_command(&workspace, &verify, 3, "proven are the epochs 0-1");
+    nodes.truncate(1);
+    run_command(&workspace, &format!("{verify} --until-epoch 1"), 3, "not saved: epoch 0");
 }

@@ -23,10 +23,11 @@ const PROVEN_TIMEOUT_FACTOR: u32 = 3;
 /// After the first proof, a check ends at this many stalls in a row.
 const MAX_STALL_COUNT: u32 = 2;
 
-/// What a proof was checked against, and by which rule. Only a check of the same kind resumes a record.
+/// What a proof was checked against, by which rule and for which range. Only a check of the same kind resumes a record.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct CheckKind {
     has_archive: bool,
+    epochs: (u64, u64),
     min_saved_slices: u32,
     max_holders_per_subnet: u32,
 }
@@ -43,7 +44,7 @@ struct CheckRecord {
 pub(super) struct Tracker<'a> {
     record: CheckRecord,
     directory: PathBuf,
-    saved_at: Instant,
+    saved_at: Option<Instant>,
     /// The sealed epochs of the range, as far as they are known.
     epochs: Range<u64>,
     summaries: Vec<EpochSummary>,
@@ -63,6 +64,7 @@ impl<'a> Tracker<'a> {
     ) -> Self {
         let kind = CheckKind {
             has_archive,
+            epochs: (config.epochs.start, config.epochs.end),
             min_saved_slices: config.node.genesis.coding.min_saved_slices,
             max_holders_per_subnet: config.node.max_holders_per_subnet,
         };
@@ -72,12 +74,23 @@ impl<'a> Tracker<'a> {
             .filter(|record| {
                 record.kind == kind && now_ms.abs_diff(record.started_unix_ms) < MAX_RECORD_AGE_MS
             })
-            .inspect(|record| {
-                tracing::info!("resuming a check that has proven the epochs {:?}", record.saved_epochs)
+            .map(|mut record| {
+                let age_s = now_ms.abs_diff(record.started_unix_ms) / 1000;
+                tracing::info!(
+                    age_s,
+                    "resuming a check that has proven the epochs {:?}",
+                    record.saved_epochs
+                );
+                // One epoch is proven again, so that no check passes without live holders.
+                if let Some(end) = record.saved_epochs.last().map(|epochs| epochs.end) {
+                    record.saved_epochs.remove(end - 1..end);
+                    record.audited_epochs.remove(end - 1..end);
+                }
+                record
             });
         Self {
             record: record.unwrap_or(CheckRecord { kind, started_unix_ms: now_ms, ..CheckRecord::default() }),
-            saved_at: Instant::now(),
+            saved_at: None,
             epochs: config.epochs.start..config.epochs.start,
             summaries: Vec::new(),
             directory,
@@ -142,8 +155,8 @@ impl<'a> Tracker<'a> {
             self.progress.remaining_bytes -= body_bytes;
             (self.report_progress)(self.progress);
         }
-        if self.saved_at.elapsed() >= SAVE_INTERVAL {
-            self.saved_at = Instant::now();
+        if self.saved_at.is_none_or(|saved_at| saved_at.elapsed() >= SAVE_INTERVAL) {
+            self.saved_at = Some(Instant::now());
             _ = self.write_record(&self.record).inspect_err(|error| tracing::warn!("{error}"));
         }
     }
@@ -168,10 +181,9 @@ impl<'a> Tracker<'a> {
         write_file().map_err(CheckError::Record)
     }
 
-    /// A check that has proven all its epochs leaves an empty record, so that the next one challenges them again.
+    /// A check with any verdict leaves an empty record, so that the next one challenges every epoch again.
     pub(super) fn finish(self) -> Result<CheckReport, CheckError> {
-        let empty_record = CheckRecord::default();
-        self.write_record(if self.shortfall.is_some() { &self.record } else { &empty_record })?;
+        self.write_record(&CheckRecord::default())?;
         let heights = self.get_heights();
         let CheckRecord { kind, saved_epochs, audited_epochs, .. } = self.record;
         let saved_epochs = &saved_epochs
