@@ -178,7 +178,12 @@ fn run_sweep(arguments: SweepArguments) -> Result<bool> {
     let mut cases: Vec<_> = arguments.seeds.into_par_iter().map(generate_case).collect::<Result<_>>()?;
     let skipped =
         cases.extract_if(.., |case| arguments.max_cost.is_some_and(|max_cost| case.cost > max_cost));
-    let skipped_seeds = skipped.map(|case| case.seed).collect();
+    let skipped_seeds = skipped
+        .inspect(|case| {
+            println!("seed {}: skipped | cost {:.0} | {}", case.seed, case.cost, case.description)
+        })
+        .map(|case| case.seed)
+        .collect();
     // Cheap seeds come last, so that all threads finish together. A full sort would put all large networks in
     // memory at once.
     let mean_cost = cases.iter().map(|case| case.cost).sum::<f64>() / cases.len() as f64;
