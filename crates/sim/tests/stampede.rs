@@ -32,7 +32,11 @@ fn write_joiners(name: &str, count: usize, state: &str, keys: &str) -> String {
 }
 
 fn run_network(tables: &[String]) -> SimulationReport {
-    let scenario = Scenario::parse(&(NETWORK.to_owned() + &tables.concat())).unwrap();
+    run_scenario(&(NETWORK.to_owned() + &tables.concat()))
+}
+
+fn run_scenario(text: &str) -> SimulationReport {
+    let scenario = Scenario::parse(text).unwrap();
     let options = Options { tick_ms: Some(5.0), ..Options::default() };
     let report = run_simulation(&scenario, &options).unwrap();
     assert!(report.has_passed(), "{report}");
@@ -107,4 +111,28 @@ fn overloaded_holders_make_no_block_unavailable() {
     let report =
         run_network(&[write_joiners("newcomer", 20, "'empty'", "uplink_mbit = 1"), throttle.to_owned()]);
     assert_eq!(report.profiles["newcomer"].counters[Counter::UnavailableBlockCount], 0.0, "{report}");
+}
+
+#[test]
+fn false_standing_requests_and_false_spare_capacity_hide_no_undialable_holder() {
+    let run_with_lie = |behavior: &str| {
+        let holders = "[[group]]\nname = 'undialable'\ncount = 40\nstate = 'stored'\ninbound = false\nuplink_mbit = 1\nrtt_ms = 30\n";
+        let liars = format!(
+            "[[group]]\nname = 'liar'\ncount = 26\nstate = 'stored'\ninbound = false\nbehaviors = [{{ kind = 'withhold' }}, {behavior}]\n"
+        );
+        // The lies have 30 s to raise the backoffs of the introducers.
+        let joiners =
+            write_joiners("newcomer", 8, "'empty'", "inbound = false\nuplink_mbit = 0.5\nstart_s = 30");
+        let network = NETWORK
+            .replace("hole_punch_fraction = 0", "")
+            .replace("count = 24", "count = 14")
+            .replace("uplink_mbit = 3", "uplink_mbit = 0.5");
+        run_scenario(&[&network, holders, &liars, &joiners].concat())
+    };
+    let baseline_s = get_slowest_time_s(&run_with_lie(""), "newcomer");
+    for mode in ["standing_request", "spare_capacity"] {
+        let report = run_with_lie(&format!("{{ kind = 'introduction_lie', mode = '{mode}' }}"));
+        // The dialable holders alone need 110 s.
+        assert!(get_slowest_time_s(&report, "newcomer") < f64::min(1.3 * baseline_s, 35.0), "{report}");
+    }
 }
