@@ -44,3 +44,7 @@ Over 24 seeds the median was 2.29 s before (1.75 to 3.55) and 2.28 s after (1.9 
 mean of five networks to 3 s, but they differed only in their ports and shared their random sequences. With 100 independent
 seeds the mean is 2.35 s in release 0.1.0 and 2.33 s now, and 0 and 4 networks take over 4 s; with other ports, 2 of 130 did in
 0.1.0. The test now has ten seeds, the failed one among them, limits their mean to 2.75 s, and lets one exceed 4 s.
+
+## The measured range
+
+Seeds 940000 to 940059 were fixed before any of them was drawn, and nothing is tuned on them. Seeds 930000 to 930059 are for tuning.
