@@ -239,7 +239,8 @@ impl Engine<'_> {
     /// The ranking: suspects come last, then peers that are far behind, and otherwise the earliest finish wins.
     ///
     /// A source that would miss the deadline is passed over for a much faster one that is occupied. Only reliable
-    /// sources set that bound, so an unproven claim keeps the need from no other source.
+    /// sources set that bound, so an unproven claim keeps the need from no other source. Only they displace a
+    /// [last resort](Peers::is_last_resort), too.
     fn send_to_best_source(
         &mut self,
         mut need: Need,
@@ -260,6 +261,7 @@ impl Engine<'_> {
         let (.., connection) = sources
             .filter(|&(connection, peer, finish_s)| {
                 finish_s < max_finish_s
+                    && (earliest_s.is_infinite() || !self.peers.is_last_resort(peer))
                     && self.requests.is_source_free(now, need.requester, (connection, peer))
             })
             .map(|(connection, peer, finish_s)| {

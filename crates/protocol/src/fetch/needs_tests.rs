@@ -125,3 +125,19 @@ fn response_within_the_estimated_round_trip_does_not_change_the_service_time() {
     requests.take_answered(now, peers, source, id, REQUEST_BYTES, &mut Actions::default()).unwrap();
     assert_eq!(peers.get(source).unwrap().speed.seconds_per_byte, expected.seconds_per_byte);
 }
+
+#[test]
+fn new_key_at_a_lying_address_is_a_last_resort_until_verified_bytes_outweigh_the_lies() {
+    for (verified_bytes, indices, expected) in
+        [(0, &[0, 1][..], None), (0, &[1], Some(1)), (400 * REQUEST_BYTES, &[0, 1], Some(1))]
+    {
+        let mut client = create_measured_client(&[1e6, 1e6], &[0]);
+        let info = client.peers.get(ConnectionId(1)).unwrap().info.clone();
+        client.peers.insert(client.now, ConnectionId(1), info, 1);
+        client.peers.record_false_response(ConnectionId(1), REQUEST_BYTES);
+        client.peers.verified_bytes = verified_bytes;
+        assert_eq!(client.fetch_among(create_need(0, Priority::Bulk), &[0, 1]), Some(0));
+        let need = Need { due_bytes: 100 * REQUEST_BYTES, ..create_need(1, Priority::Bulk) };
+        assert_eq!(client.fetch_among(need, indices), expected);
+    }
+}

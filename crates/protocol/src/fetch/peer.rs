@@ -34,6 +34,8 @@ const MAX_DEPARTED_COUNT: usize = 1024;
 const GROUP_WEIGHT: u64 = 1 << 20;
 /// One address group cannot set the median of this many.
 const MIN_MEASURED_GROUP_COUNT: usize = 3;
+/// New keys at addresses that have lied are a last resort while their false bytes exceed one part in this many verified bytes.
+const VERIFIED_BYTES_PER_LIE_BYTE: u64 = 400;
 
 /// The comparison of a peer's claimed tip with the local chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -279,6 +281,10 @@ pub(crate) struct Peers {
     pub(crate) fast: Speed,
     /// `typical`, but no slower than [`Speed::INITIAL`] while one address group could set it.
     pub(super) corroborated: Speed,
+    /// The size of all verified responses.
+    pub(crate) verified_bytes: u64,
+    /// That of the false responses from addresses that had lied before.
+    repeated_lie_bytes: u64,
     /// Whether several address groups have been measured.
     pub(super) is_corroborated: bool,
 }
@@ -291,6 +297,8 @@ impl Default for Peers {
             typical: Speed::INITIAL,
             fast: Speed::INITIAL,
             corroborated: Speed::INITIAL,
+            verified_bytes: 0,
+            repeated_lie_bytes: 0,
             is_corroborated: false,
         }
     }
@@ -302,6 +310,20 @@ impl Peers {
         let loaded = self.connected.values().filter(|peer| peer.announcement.load == Load::Serving);
         3 * loaded.map(|peer| peer.weight).sum::<u64>()
             > self.connected.values().map(|peer| peer.weight).sum()
+    }
+
+    pub(crate) fn record_false_response(&mut self, connection: ConnectionId, byte_count: u64) {
+        if self.get(connection).is_some_and(|peer| peer.count_address_lies() > 0) {
+            self.repeated_lie_bytes += byte_count;
+        }
+    }
+
+    /// Whether `peer` is asked only for data that has no other source. A ban alone would let a liar waste one response
+    /// for each new key.
+    pub(crate) fn is_last_resort(&self, peer: &Peer) -> bool {
+        peer.is_on_probation()
+            && peer.count_address_lies() > 0
+            && self.repeated_lie_bytes > self.verified_bytes / VERIFIED_BYTES_PER_LIE_BYTE
     }
 
     fn update_weights(&mut self, group: ClientGroup) {

@@ -109,7 +109,7 @@ impl Protocol {
         let source = (self.node.slice, self.manifests.join.is_supplied());
         let has_same_source = std::mem::replace(&mut self.planner.source, source) == source;
         let Self { node, fetcher, .. } = &*self;
-        let is_joining = match fetcher.verified_bytes {
+        let is_joining = match fetcher.peers.verified_bytes {
             0 => !fetcher.requests.is_empty() || self.headers.is_checking_tips(node, fetcher),
             _ => self.is_joining(),
         };
@@ -130,7 +130,9 @@ impl Protocol {
     }
 
     fn count_fetched_bytes(&self) -> u64 {
-        self.fetcher.verified_bytes + self.rebuild.count_retained_bytes() + self.certificates.fetched_bytes
+        self.fetcher.peers.verified_bytes
+            + self.rebuild.count_retained_bytes()
+            + self.certificates.fetched_bytes
     }
 
     /// A node that has been ready joins again once it lacks more than the newest epoch.

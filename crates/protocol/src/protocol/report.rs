@@ -106,7 +106,7 @@ impl Protocol {
             remaining_bytes: self.count_remaining_bytes(),
             join_plan: self.get_plan(),
             is_slice_provisional: self.node.is_provisional(),
-            verified_bytes: self.fetcher.verified_bytes,
+            verified_bytes: self.fetcher.peers.verified_bytes,
             unverified_output_bytes,
             is_output_blocked: self.streams.is_output_blocked(now.monotonic),
             is_checking_tips: self.headers.is_checking_tips(&self.node, &self.fetcher),

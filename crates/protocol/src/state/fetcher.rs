@@ -28,7 +28,6 @@ pub(crate) struct Fetcher {
     pub(crate) repair_lists: RepairLists,
     pub(crate) blame: Blame,
     pub(crate) rng: Xoshiro256PlusPlus,
-    pub(crate) verified_bytes: u64,
     /// The droplets that are with the executor and have no outcome yet.
     pub(crate) decoding_count: u64,
     pub(crate) last_local_error: Option<(Duration, LocalError)>,
@@ -43,7 +42,6 @@ impl Fetcher {
             repair_lists: RepairLists::default(),
             blame: Blame::default(),
             rng,
-            verified_bytes: 0,
             decoding_count: 0,
             last_local_error: None,
         }
@@ -78,6 +76,9 @@ impl Fetcher {
         result: Result<T, JobError>,
     ) -> Option<(T, u64)> {
         let byte_count = self.requests.end_verification(&mut self.peers, (requester, source), request);
+        if matches!(result, Err(JobError::Lie(_))) {
+            self.peers.record_false_response(source, byte_count);
+        }
         let result = result.map_err(|error| self.handle_job_error(node, peering, actions, source, error));
         let value = result.map_err(|retry_at| self.requests.polls.pause_polls(requester, retry_at)).ok()?;
         self.requests.finish_need(requester, request, actions);
@@ -92,7 +93,7 @@ impl Fetcher {
     }
 
     pub(crate) fn credit_peer(&mut self, peering: &mut Peering, connection: ConnectionId, byte_count: u64) {
-        self.verified_bytes += byte_count;
+        self.peers.verified_bytes += byte_count;
         if let Some(peer) = self.peers.get_mut(connection) {
             peer.record_verified_response();
             peer.supplied_bytes += byte_count;

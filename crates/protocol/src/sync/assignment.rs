@@ -144,11 +144,17 @@ impl Assignment<'_> {
         has_memory && self.fetcher.requests.is_admitted(Requester::Bodies, self.priority)
     }
 
-    /// The first height in `gap` of which a free peer offers the body or a piece.
+    /// The first height in `gap` of which a free peer offers the body or a piece. A last resort is always free, so its
+    /// offers would end the scan before those of other joiners.
     fn find_offered_height(&self, gap: &Range<u64>) -> Option<u64> {
+        self.find_height_among(gap, false).or_else(|| self.find_height_among(gap, true))
+    }
+
+    fn find_height_among(&self, gap: &Range<u64>, is_last_resort: bool) -> Option<u64> {
         let (now, Fetcher { peers, requests, .. }) = (self.node.now, &*self.fetcher);
         let mut end = gap.end;
-        for (connection, peer) in peers.iter_listed(&self.holders) {
+        let holders = peers.iter_listed(&self.holders);
+        for (connection, peer) in holders.filter(|(_, peer)| peers.is_last_resort(peer) == is_last_resort) {
             let heights = gap.start..end;
             let offers = [
                 find_offer(peer, &heights).map(|offer| offer.start),
@@ -236,15 +242,14 @@ impl Assignment<'_> {
         }
         let (now, peers) = (self.node.get_time(), &self.fetcher.peers);
         // A peer that is far behind gives a follower only the pieces that no other reliable peer offers.
-        let is_last_resort = |peer: &Peer| peer.is_syncing() && self.load != Load::Syncing;
+        let is_behind = |peer: &Peer| peer.is_syncing() && self.load != Load::Syncing;
         let offers =
             peers.iter_listed(&self.holders).map(|(source, peer)| (source, peer, peer.get_pieces(height)));
         let offers = Vec::from_iter(offers.filter(|(.., pieces)| pieces & missing_pieces != 0));
-        let common_pieces =
-            (offers.iter().filter(|(_, peer, _)| peer.is_reliable(now) && !is_last_resort(peer)))
-                .fold(0, |union, (.., pieces)| union | pieces);
+        let common_pieces = (offers.iter().filter(|(_, peer, _)| peer.is_reliable(now) && !is_behind(peer)))
+            .fold(0, |union, (.., pieces)| union | pieces);
         let offers = Vec::from_iter(offers.into_iter().map(|(source, peer, pieces)| {
-            (source, if is_last_resort(peer) { pieces & !common_pieces } else { pieces })
+            (source, if is_behind(peer) { pieces & !common_pieces } else { pieces })
         }));
         let mut untried_pieces = missing_pieces;
         // In random order, peers hold different pieces and can exchange them.

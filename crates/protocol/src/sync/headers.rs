@@ -155,7 +155,7 @@ impl HeaderSync {
                     peer.tip_response_count = peer.tip_response_count.saturating_add(1);
                 }
                 peering.note_useful(source);
-                fetcher.verified_bytes += payload_bytes;
+                fetcher.peers.verified_bytes += payload_bytes;
                 next_height > self.next_height_before_append
             }
             Err(error) => {

@@ -37,8 +37,6 @@ pub(super) struct Holder<'a> {
 #[derive(Debug, Default)]
 pub(super) struct Holders {
     pub(super) droplet_bytes: u64,
-    /// Whether few enough bytes were false from addresses that had lied before, to ask new keys there.
-    pub(super) may_ask_lying_addresses: bool,
     pub(super) crowd: Crowd,
     /// Each peer's `finish_s`, in ascending order, and `is_free`.
     ranking: Vec<(f64, ConnectionId, bool)>,
@@ -64,9 +62,7 @@ impl Holders {
                 + if peer.is_suspect() { SUSPECT_COST } else { 0 },
             is_free: peer.has_trust_capacity(0)
                 && peer.get_backlog_s(now) <= MAX_BACKLOG_LATENCIES * typical_s,
-            is_last_resort: !self.may_ask_lying_addresses
-                && peer.count_address_lies() > 0
-                && peer.is_on_probation(),
+            is_last_resort: fetcher.peers.is_last_resort(peer),
             role,
             crowd: &self.crowd,
         })

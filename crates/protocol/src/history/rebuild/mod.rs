@@ -47,8 +47,6 @@ pub(crate) struct Rebuild {
     closing: Vec<(u64, u64)>,
     /// The progress of the epochs whose decoders start again because of unverified droplets.
     restarted: BTreeMap<u64, ProgressWatch>,
-    /// The bytes of false droplets from addresses that had lied before.
-    repeated_lie_bytes: u64,
     retry_at: Duration,
     /// Why a decoder failed, until `retry_at`.
     failure: Option<LocalError>,
@@ -261,10 +259,10 @@ impl Rebuild {
     }
 
     /// Counts a false droplet of `epoch` if the address of `source` has lied before.
-    fn record_lie_bytes(&mut self, fetcher: &Fetcher, epoch: u64, source: ConnectionId) {
-        if fetcher.peers.get(source).is_some_and(|peer| peer.count_address_lies() > 0) {
-            self.repeated_lie_bytes += self.fetches.get(&epoch).map_or(0, |fetch| fetch.symbol_bytes);
-        }
+    fn record_lie_bytes(&self, fetcher: &mut Fetcher, epoch: u64, source: ConnectionId) {
+        fetcher
+            .peers
+            .record_false_response(source, self.fetches.get(&epoch).map_or(0, |fetch| fetch.symbol_bytes));
     }
 
     fn apply_events(

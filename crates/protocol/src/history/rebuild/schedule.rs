@@ -12,9 +12,6 @@ use crate::wire::job::Job;
 /// No lookahead is opened while this many are complete and wait for a consumer or the disk. Running further ahead
 /// of those would gain no time, and would only touch more memory.
 const MAX_WAITING_EPOCHS: usize = 2;
-/// New keys at addresses that have lied get requests while their false bytes stay under one part in this many
-/// verified bytes, and otherwise only when the first epoch has no other source.
-const VERIFIED_BYTES_PER_LIE_BYTE: u64 = 400;
 /// An epoch is due when its missing bytes, and those of earlier epochs, have arrived at the current rate. A new
 /// request must end within this fraction of that time, plus the latency of a fast peer.
 const DEADLINE_FRACTION: f64 = 0.5;
@@ -52,8 +49,6 @@ impl Rebuild {
         let Some(first_epoch) = active_epochs.first() else { return };
         if is_tick {
             self.holders.droplet_bytes = self.fetches[first_epoch].symbol_bytes;
-            self.holders.may_ask_lying_addresses =
-                self.repeated_lie_bytes <= fetcher.verified_bytes / VERIFIED_BYTES_PER_LIE_BYTE;
             self.holders.crowd.update_division(node, fetcher, &self.fetches[first_epoch]);
             self.holders.rank_peers(node, fetcher);
         }
