@@ -77,6 +77,28 @@ from noise, so the square root stays. The largest avoidable row is the poisoners
 | `returning-fastest-die.toml` | 366 s | 126 s | A storing node does not recover its readiness in time. |
 | `crowd-liars.toml` | 66 s | 15 s | |
 
+## The harder stampedes now
+
+The target is 1.6 times the limit, and a download of at most 1.1 times what a joiner lacks. One run each, with no violation.
+
+| `scenarios/simulated/` | Build | Slowest joiner | Limit | Ratio | Download: largest median, worst | Worst lag | CPU s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `returning-undialable` | With 48 connections for a window | 164.8 s | 110.3 s | 1.49 | 1.04, 1.04 | 4 | |
+| `returning-many` | The same | 132.7 s | 82.1 s | 1.62 | 1.15, 1.19 | 8 | 1,160 |
+| | Also the budget below, and the cheaper serving of f595b2b2 | 130.6 s | 82.7 s | 1.58 | 1.08, **1.14** | 8 | 1,090 |
+| `returning-fastest-die` | That build | 237.3 s | 166.3 s | 1.43 | 1.04, 1.05 | 7 | 710 |
+
+**Lying addresses.** The dialable joiners of `returning-many` banned 233 keys each, and 15 MB of their 305 were false pieces. Only
+droplets had the [budget for addresses that have lied](rebuild-scheduler.md). It now belongs to the peers, and applies to every
+request that has a reliable source. False bytes fell to 5.1 MB, and the first lies of the 48 addresses
+can account for 3 MB. Control messages take 3.8 MB, and duplicates 3.3. The joiners
+lack only 240 MB, so the worst ones still miss the target. No second design was tried.
+
+**The peak.** `returning-fastest-die` killed its holders at 30% of the joiners' output. A raw window is fetched from a random offset, so that
+came after the dialable joiners were ready, and the run took 188.8 s against a limit of 122.2. They now die at 50 s. The result of 0.2.0
+above has the old trigger. At about 160 s of the new run, some joiners fetch droplets instead of the window for 30 s, and their rate falls by a
+quarter. The cause was not traced.
+
 ## Sockets
 
 A follower's 64 sockets are its outbound target, 4 for dials, and introduced peers and attempts. Clients displace other introduced peers

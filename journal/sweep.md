@@ -48,3 +48,14 @@ seeds the mean is 2.35 s in release 0.1.0 and 2.33 s now, and 0 and 4 networks t
 ## The measured range
 
 Seeds 940000 to 940059 were fixed before any of them was drawn, and nothing is tuned on them. Seeds 930000 to 930059 are for tuning.
+
+The range has a cost of 5,700, and a unit takes 4 to 30 CPU s in a development build, so all of it needs about ten CPU hours.
+
+Three tuning seeds at 61f97855, with `--tick-ms 5 --max-address-count 512`. All lose their time in the last epoch's tail, with idle links, so
+a longer history would have a lower ratio.
+
+| Seed | Joiners | Ratio | Where the time goes |
+| --- | --- | --- | --- |
+| 930003 | 4 of 33 Mbit/s, one epoch | 1.42 | The downlinks are full for 76 s of a limit of 65, which omits the live blocks. One joiner then takes 15 s more, and downloads 1.21 times. |
+| 930005 | 20 of 1 Gbit/s, holders of 1.5 Mbit/s | 1.65 | 15 s until the joiners share at their full rate, and 18 s for the last symbols from slow holders. Followers lag by up to 12 blocks. |
+| 930010 | 13 of 13 Mbit/s, one epoch | 1.31 | The downlinks are full for 170 s of 168, and the tail takes up to 45 s. Undialable followers lag by up to 24 blocks, with 46% of their uplinks idle. |

@@ -21,3 +21,22 @@
 - **Tests:** `solver_starts_although_proven_holders_drip_the_droplets_that_peeling_needs`,
   `holders_under_new_keys_delay_neither_the_solver_nor_the_report_without_limit`,
   `checks/regressions/dripping_holders_rebuild.py`.
+
+## Still slow on some seeds
+
+On seeds 1 to 80, the test's scenario takes a median of 66 s, and two seeds exceed its 75 s: 79.3 and 82.9. With 12 seeds, about one change
+of the random sequence in four therefore fails the test. In each slow run the last epoch requests nothing for about 8 s, beside idle honest
+peers, until several dripping responses end together. These changes were tried, and none is kept:
+
+| Change | Result |
+| --- | --- |
+| Guess: the holders still announce their load | Wrong. All announce `Idle`. |
+| A request is late by the time of the fastest idle peer, on a half idle link | No effect on five slow seeds |
+| Peers on probation are probed too | No gain on them |
+| One recovered peer starts a probe of all | One of the five: 78.0 to 71.4 s |
+| A probe's sample replaces the estimate. The average had left a recovered peer eight times too slow. | Four gain 4 to 11 s, and seed 8 goes from 73 to 78.2 s. Seeds 101 to 150: one over 75 s instead of two. |
+| Also: a cancelled request that has not started takes none of the link's window | That one, seed 130: 81.9 to 70.2 s. Seed 8 is unchanged. |
+| Also: a peel that waits only for late droplets yields to elimination | No effect on seed 8 |
+
+The last three are `experiments/dripping-holders.patch`. The remaining guess is that the dripping requests fill the window, so that the link's
+capacity expires to their rate. The link then is not half idle, which stops the probes and multiplies the time after which a request is late.
