@@ -87,6 +87,7 @@ The target is 1.6 times the limit, and a download of at most 1.1 times what a jo
 | `returning-many` | The same | 132.7 s | 82.1 s | 1.62 | 1.15, 1.19 | 8 | 1,160 |
 | | Also the budget below, and the cheaper serving of f595b2b2 | 130.6 s | 82.7 s | 1.58 | 1.08, **1.14** | 8 | 1,090 |
 | `returning-fastest-die` | That build | 237.3 s | 166.3 s | 1.43 | 1.04, 1.05 | 7 | 710 |
+| `returning-false-requests` | That build, with `experiments/dripping-holders.patch` | 167.7 s | 112.7 s | 1.49 | 1.03, 1.03 | 4 | 470 |
 
 **Lying addresses.** The dialable joiners of `returning-many` banned 233 keys each, and 15 MB of their 305 were false pieces. Only
 droplets had the [budget for addresses that have lied](rebuild-scheduler.md). It now belongs to the peers, and applies to every

@@ -59,3 +59,27 @@ a longer history would have a lower ratio.
 | 930003 | 4 of 33 Mbit/s, one epoch | 1.42 | The downlinks are full for 76 s of a limit of 65, which omits the live blocks. One joiner then takes 15 s more, and downloads 1.21 times. |
 | 930005 | 20 of 1 Gbit/s, holders of 1.5 Mbit/s | 1.65 | 15 s until the joiners share at their full rate, and 18 s for the last symbols from slow holders. Followers lag by up to 12 blocks. |
 | 930010 | 13 of 13 Mbit/s, one epoch | 1.31 | The downlinks are full for 170 s of 168, and the tail takes up to 45 s. Undialable followers lag by up to 24 blocks, with 46% of their uplinks idle. |
+
+### Results
+
+`sweep --seeds 940000..940060 --max-cost 20 --tick-ms 5 --max-address-count 512`, on ddd2fdb1 with the common budget for lying addresses.
+There was no violation and no timeout. Six seeds are too few for percentiles, but three miss the p90 of 1.8. Their causes are not traced.
+
+| Seed | Ratio | Ready, limit | Download | Network |
+| --- | --- | --- | --- | --- |
+| 940011 | 1.12 | 71, 64 s | 1.02 | 5 joiners of 68 Mbit/s; no liars |
+| 940014 | 1.20 | 81, 68 s | 1.03 | 13 of 32 Mbit/s |
+| 940024 | 1.33 | 202, 152 s | 1.13 | 1 of 28 Mbit/s |
+| 940015 | 2.50 | 184, 73 s | 1.05 | 1 of 458 Mbit/s; median uplink 0.7 Mbit/s; corrupting and withholding liars |
+| 940040 | 2.78 | 36, 13 s | 1.05 | 2 of 1.2 Gbit/s; 0.9 Mbit/s; colluding and stalling liars |
+| 940044 | 3.26 | 185, 57 s | 1.03 | 1 of 5 Gbit/s; 2.5 Mbit/s; greedy and mislabeling liars |
+
+Skipped, with their costs: 940000 (114), 940001 (136), 940002 (363), 940003 (148), 940004 (101), 940005 (192), 940006 (201), 940007 (50),
+940008 (34), 940009 (174), 940010 (99), 940012 (77), 940013 (72), 940016 (165), 940017 (147), 940018 (98), 940019 (48), 940020 (71), 940021
+(102), 940022 (84), 940023 (60), 940025 (33), 940026 (113), 940027 (156), 940028 (110), 940029 (160), 940030 (56), 940031 (27), 940032
+(103), 940033 (55), 940034 (49), 940035 (69), 940036 (40), 940037 (201), 940038 (164), 940039 (68), 940041 (109), 940042 (69), 940043 (140),
+940045 (108), 940046 (134), 940047 (35), 940048 (107), 940049 (25), 940050 (81), 940051 (59), 940052 (71), 940053 (93), 940054 (33), 940055
+(170), 940056 (49), 940057 (59), 940058 (248), 940059 (78).
+
+At 8f139df, 27 of the seeds 930000 to 930035 ended within 14 minutes on two cores, with a p50 of 1.8, a p90 of 3.5 and one timeout. The limit of
+930018 and 930024 assumes [perfect sharing among joiners](bugs/weakened_tests.md).

@@ -38,5 +38,5 @@ peers, until several dripping responses end together. These changes were tried, 
 | Also: a cancelled request that has not started takes none of the link's window | That one, seed 130: 81.9 to 70.2 s. Seed 8 is unchanged. |
 | Also: a peel that waits only for late droplets yields to elimination | No effect on seed 8 |
 
-The last three are `experiments/dripping-holders.patch`. The remaining guess is that the dripping requests fill the window, so that the link's
+The two before the last are `experiments/dripping-holders.patch`. The remaining guess is that the dripping requests fill the window, so that the link's
 capacity expires to their rate. The link then is not half idle, which stops the probes and multiplies the time after which a request is late.
