@@ -100,6 +100,13 @@ came after the dialable joiners were ready, and the run took 188.8 s against a l
 above has the old trigger. At about 160 s of the new run, some joiners fetch droplets instead of the window for 30 s, and their rate falls by a
 quarter. The cause was not traced.
 
+The other scenarios are no slower with that budget. The slowest joiner, one run each, before droplets were pooled:
+
+| | `home-link` | `poison` | `chosen-loss` | `thin-peers` | `thin-uplink` | `greedy-third` | `returning-liars` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.2.0 | 37.7 s | 19.6 | 0.64 | 40.5 | 75.2 | 49.8 | 64.7 |
+| Now | 36.2 s | 19.6 | 0.62 | 40.4 | 71.2 | 43.6 | 54.5 |
+
 ## Sockets
 
 A follower's 64 sockets are its outbound target, 4 for dials, and introduced peers and attempts. Clients displace other introduced peers
