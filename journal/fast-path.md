@@ -217,6 +217,23 @@ later epoch got a request. That limits any number of cores to about 1.4 GB/s, th
 is that times half the cores, at most four times. A host with under four cores keeps the old rule, since later epochs would only take the first one's time
 and more memory.
 
+On 32 idle cores with tmpfs, the two commits alternately:
+
+| Figure | 61f97855 | 5f56f96c |
+| --- | --- | --- |
+| 2 cores, GB/s | 1.25, 1.35, 1.12 | 1.32, 1.24, 1.30 |
+| 2 cores, CPU s/GB | 1.63, 1.38, 1.69 | 1.43, 1.57, 1.47 |
+| 8 cores, GB/s | 1.52, 1.60, 1.39 | 2.56, 1.90, 2.31 |
+| 8 cores, CPU s/GB | 1.58, 1.71, 1.75 | 1.80, 2.00, 1.78 |
+| 8 cores, peak MiB | 632, 900, 681 | 1,042, 1,538, 1,286 |
+| `experiments/measure_commands.py` with 2 GB on 4 cores: POST, GB/s | 0.39, 0.37, 0.37 | 0.50, 0.45, 0.52 |
+| GET | 1.17, 1.03, 1.23 | 1.15, 1.23, 1.43 |
+| The pipe from the store | 1.25, 1.22, 1.19 | 1.25, 1.31, 1.32 |
+| A rebuild to a pipe | 0.40, 0.37, 0.38 | 0.47, 0.45, 0.51 |
+| A rebuild to a file | 0.40, 0.40, 0.40 | 0.64, 0.53, 0.62 |
+
+So parallel decoding stays: it gains half on 8 cores, for twice the memory. The targets of 2 and 3.2 GB/s and of 0.9 s/GB are still missed.
+
 ### POST
 
 An upload now receives during each write of its spool file, and a group's bodies are written while the next group is read and hashed. With 1 GB of 2 MB
