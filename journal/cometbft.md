@@ -50,7 +50,7 @@ A certificate carries its own changes from the last handover. Proofs and fork ch
 
 The target is 1.5% with 50 KB blocks, 150 validators and a change in every second block: 750 bytes a block. With 1,024 symbols the
 slice takes 595 to 620 of them. Measured figures are from `generate_cometbft_chain genesis.toml 11000 34000 SYMBOL_COUNT` and
-`generate_chain --ledger standard --validator-count 150 --handover-interval 2 --max-block-bytes 100000`, then `import`.
+`generate_chain --ledger standard --allow-key-replacements --validator-count 150 --handover-interval 2 --max-block-bytes 100000`, then `import`.
 
 | CometBFT | Headers, bytes a block | With the slice |
 | --- | --- | --- |
@@ -85,6 +85,10 @@ segment read (both computed). Zstandard serves all ledgers. Deflate's window of 
 A header of the standard ledger repeats all replacements since the last handover, 440 bytes on average, which compression removes on
 disk. So the id covers them, certificates keep their format, and a proof needs only handovers. A forger needs half of the keys instead
 of two thirds, as on CometBFT; a third already suffices to certify two branches.
+
+Replacements were first on for every standard chain, which was wrong: chains that never replace a key also fell to half, and a forged
+header can omit a replacement, so it revokes no key. They are now the genesis option `allow_key_replacements`. Fork detection also compared
+whole states, so a replacement at the tip hid its term; it now compares `get_term_validators`.
 
 Headers as coded bundles, like certificates, would fit with 1,024 symbols. It was not built: header sync, the repair of a store, proofs,
 fork checks and every check of a symbol would depend on a decoding from about 85 peers, where today one honest peer is enough.

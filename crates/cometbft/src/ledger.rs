@@ -258,6 +258,12 @@ impl Ledger for CometLedger {
         Some(Validators::new(ValidatorSet::parse_unchecked(set)).to_state())
     }
 
+    fn get_term_validators(&self, validators: &ValidatorState) -> ValidatorState {
+        Validators::from_state(validators)
+            .map(|state| Validators::new(state.trusted).to_state())
+            .unwrap_or_default()
+    }
+
     fn advance_validators(&self, validators: &ValidatorState, header: &Header) -> Option<ValidatorState> {
         let transition =
             Some(CompactFields::from_header(header).transition).filter(|bytes| *bytes != EMPTY_TRANSITION)?;

@@ -64,6 +64,9 @@ struct Arguments {
     /// The number of blocks that each validator set of the standard or the rotating ledger certifies.
     #[arg(long, default_value = "100")]
     handover_interval: NonZeroU64,
+    /// Let the standard ledger change validators by replacements, which need no stored certificate but lower the forging threshold.
+    #[arg(long)]
+    allow_key_replacements: bool,
     /// Give every block a certificate, not only the last one and those that need one.
     #[arg(long)]
     certify_all: bool,
@@ -128,6 +131,10 @@ fn build_schedule(arguments: &Arguments) -> Result<CertificateSchedule, Schedule
 
 fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
+    anyhow::ensure!(
+        !arguments.allow_key_replacements || matches!(arguments.ledger, LedgerKind::Standard),
+        "--allow-key-replacements needs --ledger standard"
+    );
     let parameters = ChainParameters {
         seed: arguments.seed,
         block_interval_ms: arguments.block_interval_ms,
@@ -142,8 +149,11 @@ fn main() -> anyhow::Result<()> {
     match arguments.ledger {
         LedgerKind::Standard | LedgerKind::Reference => {
             let mut builder = match arguments.ledger {
-                LedgerKind::Standard => {
+                LedgerKind::Standard if arguments.allow_key_replacements => {
                     reference::ChainBuilder::with_replacements(&parameters, arguments.handover_interval)?
+                }
+                LedgerKind::Standard => {
+                    reference::ChainBuilder::with_handovers(&parameters, Some(arguments.handover_interval))?
                 }
                 _ => reference::ChainBuilder::new(&parameters)?,
             };

@@ -66,8 +66,8 @@ pub enum GenesisError {
     UnknownLedger { name: String },
     #[error("{key} is 0; expected at least 1")]
     ZeroValue { key: &'static str },
-    #[error("max_validator_count is set, but only the standard ledger has that key")]
-    UnexpectedValidatorLimit,
+    #[error("{key} is set, but only the standard ledger has that key")]
+    UnexpectedKey { key: &'static str },
     #[error("validators[{index}] is not 64 hexadecimal digits: {reason}")]
     InvalidHex { index: usize, reason: hex::FromHexError },
     #[error(transparent)]
@@ -93,6 +93,12 @@ pub struct GenesisFile {
     pub validators: Vec<String>,
     /// The most validators that a handover of the standard ledger may name. Default: 255, or the initial count if it is more.
     pub max_validator_count: Option<u16>,
+    /// Lets headers of the standard ledger replace up to a sixth of the validators without a handover. With 150 validators and a
+    /// new key in every second block, a node then keeps 215 bytes a block instead of 5,800. It is off by default, because it lowers
+    /// the forging threshold from two thirds to half of the last handover's keys, and revokes no replaced key. Turn it on only if
+    /// frequent handovers would exceed the storage cap. See `journal/cometbft.md`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_key_replacements: bool,
     /// A block that the chain must contain, as `HEIGHT:ID`.
     pub pin: Option<String>,
     /// See [`Declarations::trusting_period_s`].
@@ -128,7 +134,10 @@ impl GenesisFile {
         let ledger: Arc<dyn Ledger> = match self.ledger.as_str() {
             standard::LEDGER_NAME => Arc::new(StandardLedger::new(self)?),
             reference::LEDGER_NAME | rotating::LEDGER_NAME if self.max_validator_count.is_some() => {
-                return Err(GenesisError::UnexpectedValidatorLimit);
+                return Err(GenesisError::UnexpectedKey { key: "max_validator_count" });
+            }
+            reference::LEDGER_NAME | rotating::LEDGER_NAME if self.allow_key_replacements => {
+                return Err(GenesisError::UnexpectedKey { key: "allow_key_replacements" });
             }
             reference::LEDGER_NAME => Arc::new(ReferenceLedger::new(self, b"cistern/chain/v1", u16::MAX)?),
             rotating::LEDGER_NAME => Arc::new(RotatingLedger::new(self)?),

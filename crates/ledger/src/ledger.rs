@@ -116,11 +116,18 @@ pub trait Ledger: Debug + Send + Sync {
         None
     }
 
+    /// Returns the state that the last handover gave, without the changes that `advance_validators` has applied since.
+    /// Fork detection identifies a term by it. Default: `validators`.
+    fn get_term_validators(&self, validators: &ValidatorState) -> ValidatorState {
+        validators.clone()
+    }
+
     /// Returns the state after `header`, if it differs from `validators`. Default: the handover.
     ///
     /// Every node keeps the certificate of each handover. A ledger whose set changes slightly in most blocks can avoid that:
     /// other headers carry the changes, this method applies them, and `verify_transition` authenticates them. Certificates
-    /// must still verify against the state after the last handover, which this method may also be given.
+    /// must still verify against the state after the last handover, which this method may also be given, and which
+    /// `get_term_validators` must return.
     fn advance_validators(&self, _validators: &ValidatorState, header: &Header) -> Option<ValidatorState> {
         self.get_handover(header)
     }

@@ -9,9 +9,9 @@
 //! state        = replacements of the last header | keys of the last handover
 //! ```
 //!
-//! A header with `key_count > 0` is a handover, whose certificate every node keeps. Between two handovers, up to a sixth of
-//! the keys can be replaced without one: each header lists all its validators that the last handover did not name. A quorum
-//! then still has over half of that handover's keys.
+//! A header with `key_count > 0` is a handover, whose certificate every node keeps. With
+//! [`GenesisFile::allow_key_replacements`], up to a sixth of the keys can be replaced between two handovers: each header lists all
+//! its validators that the last handover did not name. A quorum then has only over half of that handover's keys.
 
 use std::ops::Range;
 
@@ -77,16 +77,12 @@ fn build_present_keys(validators: &ValidatorState) -> ValidatorState {
     replace_keys(keys, replacements).unwrap_or_default()
 }
 
-/// Returns the concatenated keys that certify `header`; none if its replacements are invalid.
-fn build_signing_keys(validators: &ValidatorState, header: &Header) -> ValidatorState {
-    replace_keys(split_state(validators).1, split_suffix(header).1).unwrap_or_default()
-}
-
 #[derive(Debug)]
 pub(crate) struct StandardLedger {
     /// Has this chain's id and genesis values, and verifies its bodies.
     base: ReferenceLedger,
     max_validator_count: usize,
+    allow_key_replacements: bool,
     initial_validators: ValidatorState,
     parser: ValidatorSetParser,
 }
@@ -96,14 +92,27 @@ impl StandardLedger {
         let public_keys = file.decode_validators()?;
         let initial_count = u16::try_from(public_keys.len()).unwrap_or(u16::MAX);
         let limit = file.max_validator_count.unwrap_or(initial_count.max(DEFAULT_MAX_VALIDATOR_COUNT));
-        let domain = [&b"cistern/standard-chain/v1"[..], &limit.to_le_bytes()].concat();
+        let prefix = match file.allow_key_replacements {
+            true => "cistern/standard-chain-with-replacements/v1",
+            false => "cistern/standard-chain/v1",
+        };
+        let domain = [prefix.as_bytes(), &limit.to_le_bytes()].concat();
         let base = ReferenceLedger::new(file, &domain, limit)?;
         Ok(Self {
             parser: ValidatorSetParser::new(base.get_chain_id(), limit.into()),
             base,
             max_validator_count: limit.into(),
+            allow_key_replacements: file.allow_key_replacements,
             initial_validators: build_state(NO_REPLACEMENTS, public_keys.as_flattened()),
         })
+    }
+
+    /// Returns the concatenated keys that certify `header`; none if its replacements are invalid.
+    fn build_signing_keys(&self, validators: &ValidatorState, header: &Header) -> ValidatorState {
+        Some(split_suffix(header).1)
+            .filter(|replacements| self.allow_key_replacements || *replacements == NO_REPLACEMENTS)
+            .and_then(|replacements| replace_keys(split_state(validators).1, replacements))
+            .unwrap_or_default()
     }
 
     /// Returns the length of the handover and the replacements at the start of `bytes`, or a lower bound if `bytes` is shorter.
@@ -118,6 +127,10 @@ impl StandardLedger {
         }
         let handover_length = COUNT_BYTES + key_count * KEY_BYTES;
         let replacements_length = get_replacements_length(bytes.get(handover_length..).unwrap_or_default());
+        if replacements_length > NO_REPLACEMENTS.len() && !self.allow_key_replacements {
+            let reason = "it replaces keys without a handover, but the genesis file does not set allow_key_replacements";
+            return Err(FormatError::MalformedHeader { height, reason: reason.into() });
+        }
         if replacements_length > 1 + get_max_replacement_count(limit) * REPLACEMENT_BYTES {
             let reason = format!("it replaces over a sixth of max_validator_count {limit}");
             return Err(FormatError::MalformedHeader { height, reason });
@@ -176,6 +189,7 @@ impl Ledger for StandardLedger {
     fn describe(&self) -> Vec<(String, String)> {
         let mut values = self.base.describe();
         values.push(("max_validator_count".into(), self.max_validator_count.to_string()));
+        values.push(("allow_key_replacements".into(), self.allow_key_replacements.to_string()));
         values
     }
 
@@ -217,6 +231,10 @@ impl Ledger for StandardLedger {
         (!next_keys.is_empty()).then(|| build_state(NO_REPLACEMENTS, next_keys))
     }
 
+    fn get_term_validators(&self, validators: &ValidatorState) -> ValidatorState {
+        build_state(NO_REPLACEMENTS, split_state(validators).1)
+    }
+
     fn advance_validators(&self, validators: &ValidatorState, header: &Header) -> Option<ValidatorState> {
         let ((old_replacements, keys), replacements) = (split_state(validators), split_suffix(header).1);
         self.get_handover(header)
@@ -224,8 +242,9 @@ impl Ledger for StandardLedger {
     }
 
     fn verify_transition(&self, validators: &ValidatorState, header: &Header) -> Result<(), FormatError> {
+        self.get_suffix_length(header.height, &header.compact[COMPACT_BYTES..])?;
         if split_suffix(header).1 == split_state(validators).0
-            || self.parser.parse_state(&build_signing_keys(validators, header)).is_ok()
+            || self.parser.parse_state(&self.build_signing_keys(validators, header)).is_ok()
         {
             return Ok(());
         }
@@ -244,7 +263,7 @@ impl Ledger for StandardLedger {
         header: &Header,
         certificate: &Certificate,
     ) -> Vec<Vec<u8>> {
-        quorum::list_signers(&build_signing_keys(validators, header), certificate)
+        quorum::list_signers(&self.build_signing_keys(validators, header), certificate)
     }
 
     /// A handover always has a certificate, so its keys are checked here and not each time a header is read.
@@ -255,7 +274,7 @@ impl Ledger for StandardLedger {
         certificate: &Certificate,
     ) -> Result<(), QuorumError> {
         self.parser
-            .parse_state(&build_signing_keys(validators, header))?
+            .parse_state(&self.build_signing_keys(validators, header))?
             .verify_certificate(header.id, certificate)?;
         self.get_handover(header)
             .map_or(Ok(()), |next| self.parser.check_handover(&build_present_keys(&next)))

@@ -53,6 +53,7 @@ impl ChainParameters {
             max_block_bytes: self.max_block_bytes,
             validators: self.derive_keys(0).iter().map(|key| hex::encode(key.get_public_key())).collect(),
             max_validator_count: None,
+            allow_key_replacements: false,
             pin: self.declarations.pin.map(|pin| pin.to_string()),
             trusting_period_s: self.declarations.trusting_period_s,
             coding: self.coding,

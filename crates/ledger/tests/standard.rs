@@ -194,3 +194,37 @@ fn invalid_replacements_are_refused_although_their_keys_sign() {
         );
     }
 }
+
+#[test]
+fn replacement_is_refused_unless_the_genesis_file_allows_it() {
+    let parameters = ChainParameters { validator_count: 12, ..Default::default() };
+    let builder = ChainBuilder::with_handovers(&parameters, Some(HANDOVER_INTERVAL)).unwrap();
+    let allow_replacements = |text: &str| Genesis::parse(&format!("allow_key_replacements = true\n{text}"));
+    let default_ledger = &builder.get_genesis().ledger;
+    let opt_in_ledger = &allow_replacements(builder.get_genesis_text()).unwrap().ledger;
+    assert_ne!(default_ledger.get_chain_id(), opt_in_ledger.get_chain_id());
+
+    let mut keys = builder.get_keys().to_vec();
+    keys[5] = ValidatorKey::from_secret(&[1; 32]);
+    for (ledger, is_valid) in [(default_ledger, false), (opt_in_ledger, true)] {
+        let header = reference::build_header(0, BlockId(ledger.get_chain_id().0), 0, 0, &[0; 32]);
+        let header = standard::extend_header(header, &[], &[(5, keys[5].get_public_key())]);
+        let certificate = ValidatorKey::certify_block(&keys, ledger.get_chain_id(), header.id);
+        let validators = ledger.get_initial_validators();
+        assert_eq!(ledger.verify_certificate(&validators, &header, &certificate).is_ok(), is_valid);
+        let mut prefix = Vec::new();
+        ledger.write_record_prefix(&header, Some(&certificate), &mut prefix);
+        for error in [
+            ledger.parse_record_prefix(&prefix).err(),
+            ledger.expand_header(0, header.parent_id, &header.compact).err(),
+            ledger.verify_transition(&validators, &header).err(),
+        ] {
+            let names_key =
+                error.map(|error| error.to_string().contains("does not set allow_key_replacements"));
+            assert_eq!(names_key, (!is_valid).then_some(true));
+        }
+    }
+
+    let error = allow_replacements(ChainBuilder::new(&parameters).unwrap().get_genesis_text()).unwrap_err();
+    assert_eq!(error.to_string(), "allow_key_replacements is set, but only the standard ledger has that key");
+}

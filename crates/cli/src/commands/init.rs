@@ -42,6 +42,12 @@ pub(crate) struct InitOptions {
     #[arg(long, value_name = "COUNT")]
     max_validator_count: Option<u16>,
 
+    /// Let the standard ledger replace up to a sixth of its validators without a handover, whose certificate every node keeps. Off by
+    /// default, since half of the keys can then forge a chain instead of two thirds. Use it only if frequent handovers exceed the
+    /// storage cap (journal/cometbft.md)
+    #[arg(long)]
+    allow_key_replacements: bool,
+
     /// The number of manifest keys. A manifest needs a majority of them; with 0, only validators can sign one
     #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u16).range(..=ManifestKeys::MAX_KEY_COUNT as i64))]
     manifest_key_count: u16,
@@ -156,6 +162,7 @@ fn create_genesis_file(options: &InitOptions, keys: &[ValidatorKey]) -> Result<G
             ..defaults
         },
         max_validator_count: options.max_validator_count,
+        allow_key_replacements: options.allow_key_replacements,
         pin: None,
         trusting_period_s: None,
         certificates: Some(CertificateSchedule::from_interval(options.certificate_interval)?),

@@ -38,8 +38,17 @@ impl ChainBuilder {
         parameters: &ChainParameters,
         handover_interval: Option<NonZeroU64>,
     ) -> Result<Self, GenesisError> {
-        let file =
+        Self::create_builder(parameters, handover_interval, false)
+    }
+
+    fn create_builder(
+        parameters: &ChainParameters,
+        handover_interval: Option<NonZeroU64>,
+        allow_key_replacements: bool,
+    ) -> Result<Self, GenesisError> {
+        let mut file =
             parameters.build_genesis_file(handover_interval.map_or(LEDGER_NAME, |_| standard::LEDGER_NAME));
+        file.allow_key_replacements = allow_key_replacements;
         let genesis = file.build_genesis()?;
         let cursor = ChainCursor::new(&*genesis.ledger);
         let (keys, parameters) = (parameters.derive_keys(0), parameters.clone());
@@ -54,14 +63,15 @@ impl ChainBuilder {
         })
     }
 
-    /// Like [`with_handovers`](Self::with_handovers), but a change is a handover only where it cannot be a replacement.
+    /// Like [`with_handovers`](Self::with_handovers), but the genesis file sets `allow_key_replacements`, and a change is a
+    /// handover only where it cannot be a replacement.
     pub fn with_replacements(
         parameters: &ChainParameters,
         change_interval: NonZeroU64,
     ) -> Result<Self, GenesisError> {
         let max_replacement_count =
             standard::get_max_replacement_count(parameters.validator_count.into()) as u64;
-        Ok(Self { max_replacement_count, ..Self::with_handovers(parameters, Some(change_interval))? })
+        Ok(Self { max_replacement_count, ..Self::create_builder(parameters, Some(change_interval), true)? })
     }
 
     /// Returns the parsed form of [`get_genesis_text`](Self::get_genesis_text).

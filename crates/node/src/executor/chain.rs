@@ -134,7 +134,8 @@ fn check_no_fork(context: &Context, batch: &HeaderBatch) -> Result<(), BlockErro
             BlockError::UncertifiedFork {
                 reason: describe_difference(batch),
                 held_headers: fork.held_headers.filter(|_| is_retired).map(Box::new),
-                probe_height: find_probe_height(store, batch.first_height).unwrap_or(batch.first_height),
+                probe_height: find_probe_height(ledger, store, batch.first_height)
+                    .unwrap_or(batch.first_height),
             }
         }
         Branch::New => BlockError::Malformed(describe_difference(batch)),

@@ -81,10 +81,13 @@ pub(super) fn is_within_trusting_period(
 
 /// Returns the highest height below `end_height` that a search must not skip: the start of the current validators' term,
 /// below which their certificates on another branch would be missed, or the pin.
-pub(crate) fn find_probe_height(store: &Store, end_height: u64) -> Option<u64> {
+pub(crate) fn find_probe_height(ledger: &dyn Ledger, store: &Store, end_height: u64) -> Option<u64> {
     let tip_cursor = store.get_cursor();
+    let term_validators = ledger.get_term_validators(&tip_cursor.validators);
     let term_height = find_first_height(tip_cursor.next_height, |height| {
-        store.read_cursor(height).is_ok_and(|cursor| cursor.validators == tip_cursor.validators)
+        store
+            .read_cursor(height)
+            .is_ok_and(|cursor| ledger.get_term_validators(&cursor.validators) == term_validators)
     });
     let heights = store.get_highest_pin().map(|pin| pin.height).into_iter().chain([term_height]);
     heights.filter(|&height| height < end_height).max()
@@ -109,6 +112,7 @@ pub(super) fn list_term_ends<'a>(
 ) -> Vec<&'a Header> {
     let handovers =
         Vec::from_iter(headers.iter().filter_map(|header| Some((header, ledger.get_handover(header)?))));
-    let later_handover = handovers.iter().skip_while(|handover| handover.1 != *validators).nth(1);
+    let term_validators = ledger.get_term_validators(validators);
+    let later_handover = handovers.iter().skip_while(|handover| handover.1 != term_validators).nth(1);
     handovers.first().into_iter().chain(later_handover).map(|handover| handover.0).collect()
 }

@@ -4,7 +4,7 @@ use std::num::NonZeroU64;
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 
-use cistern_ledger::{ChainParameters, Declarations, HeaderBatch, rotating};
+use cistern_ledger::{ChainParameters, Declarations, HeaderBatch, reference, rotating};
 use cistern_node::SubmitError;
 use cistern_node::internal::{clear_halt, create_channel_sink};
 use cistern_protocol::{BlockOrigin, JobError, Request, StreamId};
@@ -210,6 +210,36 @@ fn assert_halts(start: impl Fn() -> Harness, branch: &Chain) {
 #[test]
 fn current_validators_halt_a_node_although_retired_ones_began_their_branch() {
     assert_halts(|| start_node(500), &generate_rotating_chain(50, 200));
+}
+
+/// Returns 1,100 blocks of the standard ledger, whose validator changes alternate between a replacement and a handover.
+fn generate_chain_with_replacements(change_interval: u64) -> Chain {
+    let parameters = ChainParameters { validator_count: 6, ..Default::default() };
+    let mut builder =
+        reference::ChainBuilder::with_replacements(&parameters, change_interval.try_into().unwrap()).unwrap();
+    let genesis = builder.get_genesis().clone();
+    let append_block =
+        |height: u64| builder.append_block((height + 1) * 5000, vec![0].into(), height % 100 == 99);
+    Chain { genesis, records: (0..1100).map(append_block).collect(), epochs: Vec::new() }
+}
+
+/// The held chain has its second term from height 600 on, with a replacement at 900. The branch has that term from 512 to 1,023.
+#[test]
+fn current_validators_halt_a_node_whose_tip_has_a_replacement() {
+    let [held, branch] = [300, 256].map(generate_chain_with_replacements);
+    let mut harness = Harness::new(&held.genesis);
+    for heights in [0..600, 600..1100] {
+        harness.append_headers(heights.start, held.encode_headers(heights)).unwrap();
+    }
+    let probe_result = harness.append_headers(1099, branch.encode_headers(1099..1100));
+    let batch_result = harness.append_headers(200, branch.encode_headers(200..1100));
+    assert!(
+        matches!(
+            (&probe_result, &batch_result),
+            (Err(JobError::UncertifiedConflict { probe_height: 600, .. }), Err(JobError::Conflict(_)))
+        ),
+        "{probe_result:?}, {batch_result:?}"
+    );
 }
 
 /// Returns a node with 257 headers, which has halted on height 199 of `generate_chain(150)` and was cleared.
