@@ -113,12 +113,7 @@ pub(crate) fn record_mismatch(
 }
 
 /// Records a difference from a manifest for [`ban_mismatched_sources`], unless `source` may have copied its slice.
-pub(crate) fn await_mismatch_check(
-    fetcher: &mut Fetcher,
-    source: ConnectionId,
-    copy: CopyId,
-    slot: Option<u32>,
-) {
+fn await_mismatch_check(fetcher: &mut Fetcher, source: ConnectionId, copy: CopyId, slot: Option<u32>) {
     if !fetcher.peers.may_have_key_copy(source, copy.epoch)
         && let Some(peer) = fetcher.peers.find_sender(source).cloned()
     {

@@ -159,24 +159,12 @@ impl Rebuild {
                 let reason = format!("forwarded a droplet that differs from the manifest of epoch {epoch}");
                 blame::drop_source(node, peering, fetcher, actions, connection, &reason);
             }
-            // The rebuilt epoch decides. A false manifest could name every holder, so this one leaves only the pool.
-            JobError::Mismatch { copy, slot }
-                if node.local.get_inventory().key_manifest_epochs.contains(&epoch) =>
-            {
-                fetcher.blame.suspected_slice = Some(Refutation { epoch, slice: copy.slice });
-                blame::await_mismatch_check(fetcher, connection, copy, slot);
-            }
-            JobError::Mismatch { .. } => {
-                let reason = format!("sent false droplet hashes (epoch {epoch}, slice {})", droplet.slice);
-                blame::blame_false_droplet(
-                    node,
-                    peering,
-                    fetcher,
-                    actions,
-                    (connection, epoch),
-                    None,
-                    reason,
-                );
+            // The decoder's manifest may be a false one that the store has since replaced. That could name every holder, so
+            // this one leaves only the pool. The rebuilt epoch judges the keys.
+            JobError::Mismatch { copy, .. } => {
+                if node.local.get_inventory().key_manifest_epochs.contains(&epoch) {
+                    fetcher.blame.suspected_slice = Some(Refutation { epoch, slice: copy.slice });
+                }
             }
             JobError::Local(error) => tracing::debug!(epoch, %error, "cannot verify pooled droplets"),
             _ => _ = fetcher.handle_job_error(node, peering, actions, connection, error),
