@@ -111,15 +111,16 @@ pub(super) fn submit_blocks(context: &Context, mut source: impl Read + Seek) -> 
     }
     // Peers can fetch the blocks while this node syncs them.
     context.publish_changes();
-    // Only this thread writes bodies or has them written, so after the sync every raw body that the ledger may skip is durable.
     let confirm_heights = |heights: Range<u64>| -> Result<u64, SubmitError> {
+        // A decoder may store further bodies after the sync, and the ledger must not skip those.
+        let synced_heights = context.store.get_raw_heights();
         context.finish_job(sync_bodies(&context.store, &heights))?;
         // A failed sync in another thread drops unsynced headers too.
         let damaged_heights = context.store.get_damaged_header_heights();
         if let Some(damaged) = damaged_heights.overlapping(&heights).next().filter(|_| !heights.is_empty()) {
             return Err(LocalError(format!("the headers of heights {damaged:?} are damaged")).into());
         }
-        Ok(find_needed_height(context, heights.end))
+        Ok(find_needed_height(context, heights.end, &synced_heights))
     };
     match result {
         Ok((heights, has_uncertified_record)) => {

@@ -2,18 +2,24 @@
 
 use std::ops::Range;
 
+use rangemap::RangeSet;
+
 use crate::executor::context::Context;
 
 /// Returns the first height whose header, body or lost certificate the node needs from a ledger at `ledger_height`.
 ///
-/// A header shows only that a body once existed, so every body that is not stored raw is needed. The exception is an
+/// A header shows only that a body once existed, so every body that is not stored raw and in `synced_heights` is needed. The exception is an
 /// epoch behind the ledger whose slice the node holds, or that was found saved. That never excuses a lost body: this node may
 /// have had the only copy. The same holds for a body that it may have lost before it recorded its files.
 ///
 /// No epoch ahead of the ledger is skipped: it may have been lost since it was found saved.
-pub(super) fn find_needed_height(context: &Context, ledger_height: u64) -> u64 {
+pub(super) fn find_needed_height(
+    context: &Context,
+    ledger_height: u64,
+    synced_heights: &RangeSet<u64>,
+) -> u64 {
     let store = &context.store;
-    let raw_heights = store.get_raw_heights();
+    let raw_heights = &store.get_raw_heights() & synced_heights;
     let lost_heights = &store.get_lost_raw_heights() | &store.get_unknown_raw_heights();
     let (slice_epochs, saved_epochs) = (store.get_slice_epochs(), store.get_saved_epochs());
     let find_in_gap = |gap: Range<u64>| {
