@@ -440,7 +440,8 @@ impl Audit {
         peering: &Peering,
         fetcher: &Fetcher,
     ) -> (Tallies, Vec<&LiveHolder>) {
-        let candidates = self.candidates.iter().filter(|candidate| candidate.state != SampleState::Failed);
+        let candidates = (self.candidates.iter())
+            .filter(|candidate| candidate.state != SampleState::Failed && !peering.is_banned(candidate.key));
         let describe_candidate = |candidate: &Candidate| {
             let peer = fetcher.peers.get(candidate.connection);
             let response = match candidate.state {
