@@ -166,3 +166,23 @@ fn node_at_its_monthly_upload_limit_serves_nothing_and_is_no_holder_also_after_a
     let _source = start_limited(10 * LIMIT_BYTES);
     joiner.wait_for_status(|status| status["held_height"] == BLOCK_COUNT - 1);
 }
+
+#[test]
+#[ignore = "uploads 480 MiB"]
+fn node_uses_15_16_of_a_large_monthly_upload_limit() {
+    const LIMIT_BYTES: u64 = 512 << 20;
+    const LARGE_BLOCK_COUNT: u64 = 8400;
+    let workspace = Workspace::new(LARGE_BLOCK_COUNT);
+    let source = start_source(&workspace, 1, &format!("--monthly-upload-limit {LIMIT_BYTES}"));
+    // Each batch ends at a checkpoint.
+    for height in (1..LARGE_BLOCK_COUNT).step_by(256) {
+        let heights = height..LARGE_BLOCK_COUNT.min(height + 256);
+        assert_eq!(source.post_blocks(workspace.chain.encode_records(heights)).0, 200);
+    }
+    let arguments =
+        format!("node --data-dir joiner --download-limit 100MB/s --peer {}", source.listen_address);
+    let _joiner = RunningNode::start(workspace.create_node_command(&arguments));
+    source.wait_for_status(|status| status["is_upload_paused"] == true);
+    let uploaded_bytes = get_byte_count(&source, "monthly_uploaded_bytes");
+    assert!((LIMIT_BYTES / 16 * 15..=LIMIT_BYTES).contains(&uploaded_bytes), "{uploaded_bytes}");
+}

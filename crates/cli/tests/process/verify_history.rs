@@ -106,15 +106,17 @@ fn archive_check_takes_a_range_continues_after_a_stall_and_resumes() {
 
     // The failed check has left an empty record. This one is killed while it waits for epoch 1.
     let read_record = || std::fs::read(workspace.get_path("check/unfinished-check")).unwrap();
-    let empty_record = read_record();
+    // The record ends with the two proven ranges and no audited one, in postcard.
+    let expected_suffix = [2, 0, 1, 2, 3, 0];
     let mut command = create_command(&format!("{verify} --work-dir check --timeout-s 600 --archive archive"));
     let mut process = command.current_dir(workspace.get_path("")).spawn().unwrap();
-    wait_until(|| (read_record() != empty_record).then_some(()));
+    wait_until(|| read_record().ends_with(&expected_suffix).then_some(()));
     process.kill().unwrap();
     process.wait().unwrap();
 
     restart_last_holder(&mut nodes, &|| move_slice("1.slice", "data2/slices/0000000001.slice"));
-    let text = run_command(&workspace, &resumable, 0, "resuming a check that has proven the epochs {");
+    let text =
+        run_command(&workspace, &resumable, 0, "resuming a check that has proven the epochs {0..1, 2..3}");
     assert!(text.starts_with("saved: heights 0 to 767 (3 sealed epochs)"), "{text}");
 }
 

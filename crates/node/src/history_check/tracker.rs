@@ -44,7 +44,7 @@ struct CheckRecord {
 pub(super) struct Tracker<'a> {
     record: CheckRecord,
     directory: PathBuf,
-    saved_at: Option<Instant>,
+    saved_at: Instant,
     /// The sealed epochs of the range, as far as they are known.
     epochs: Range<u64>,
     summaries: Vec<EpochSummary>,
@@ -90,7 +90,7 @@ impl<'a> Tracker<'a> {
             });
         Self {
             record: record.unwrap_or(CheckRecord { kind, started_unix_ms: now_ms, ..CheckRecord::default() }),
-            saved_at: None,
+            saved_at: Instant::now(),
             epochs: config.epochs.start..config.epochs.start,
             summaries: Vec::new(),
             directory,
@@ -155,8 +155,9 @@ impl<'a> Tracker<'a> {
             self.progress.remaining_bytes -= body_bytes;
             (self.report_progress)(self.progress);
         }
-        if self.saved_at.is_none_or(|saved_at| saved_at.elapsed() >= SAVE_INTERVAL) {
-            self.saved_at = Some(Instant::now());
+        // A check that is killed in an early stall keeps at least half of its proofs.
+        if self.progress.saved_epoch_count.is_power_of_two() || self.saved_at.elapsed() >= SAVE_INTERVAL {
+            self.saved_at = Instant::now();
             _ = self.write_record(&self.record).inspect_err(|error| tracing::warn!("{error}"));
         }
     }

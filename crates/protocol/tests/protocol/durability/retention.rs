@@ -39,6 +39,19 @@ fn false_claims_of_slices_do_not_keep_a_joiner_from_fetching_a_raw_copy() {
 }
 
 #[test]
+fn liars_that_offer_raw_copies_make_a_joiner_store_no_saved_epoch() {
+    for (liar_count, behavior) in [(5, Honest), (8, WithholdsBodies)] {
+        let mut network = Network::new(3, Inventory::default());
+        network.answers_pings = true;
+        network.add_raw_holders(0..liar_count, behavior).add_holders(liar_count..10, Honest).run_for(30);
+        assert_eq!((network.get_status().held_height, network.inventory.raw_heights.len()), (Some(5), 0));
+        // A rebuild proves an epoch only if it draws enough holders. Each other epoch takes one audit.
+        assert_eq!(network.run_for(90).get_status().saved_height, Some(5));
+        assert!(network.inventory.raw_heights.is_empty() && network.pruned_epochs.is_empty());
+    }
+}
+
+#[test]
 fn joiner_beside_liars_that_offer_raw_copies_proves_its_epochs_within_30_s() {
     for (liar_count, behavior) in [(5, Honest), (8, WithholdsBodies)] {
         let mut network = Network::new(3, Inventory::default());
