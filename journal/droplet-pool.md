@@ -59,3 +59,9 @@ headers reject a droplet that the manifest has verified. The epoch then continue
 | matches the manifest, and the headers reject it | As any false droplet | Not blamed. The rebuilt epoch is compared with the manifest, which disables a false key. |
 
 A forwarded droplet has its own request, so release 0.2.0 never receives one, and it never counts as a sample of what its sender stores.
+
+## A mismatch bans nobody
+
+A review by another model traced two bans of honest holders. A decoder keeps its manifest after the store has replaced a false one of the keys, and a
+recorded mismatch outlived the manifest that caused it. A holder whose hashes differ from the manifest now only leaves the pool. A droplet that contradicts
+its own hashes still earns a ban. Neither sequence has a test yet, and the review's other two findings are [suspected](../docs/known-issues.md#suspected).

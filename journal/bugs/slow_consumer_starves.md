@@ -3,7 +3,7 @@
 ## Symptom
 
 Beside three stuck consumers and memory for one epoch, a stream stopped for good after its first 4 MiB. That was seen once, in
-`lean_nodes_serve_reads_and_streams` on starved cores. The cause was found by reading the admission, and then reproduced in the protocol's harness.
+`lean_nodes_serve_reads_and_streams` on starved cores. The cause was found by reading the admission. The new test has not been seen failing without the fix.
 
 ## Cause
 
