@@ -35,6 +35,7 @@ fn create_protocol(now: Now) -> Protocol {
         split_alignment: Some(1024),
         read_budget_bytes: 1 << 20,
         decode_budget_bytes: 1 << 30,
+        parallel_decoder_count: 1,
         payload_limits: cistern_protocol::memory::PayloadLimits::new(2 << 30),
         max_holders_per_subnet: 1,
         coverage: Default::default(),
