@@ -50,6 +50,8 @@ points with the library's, with torsion too. Other CPUs keep the scalar tables, 
 
 On 32 idle cores, 97aaa04f took 3.8 to 4.0 CPU ms in an import and 4.0 to 4.3 in a rebuild, against 5.6 to 5.8 and 4.6 to 4.8 for 0.2.0. That
 run did not print its processor's flags. The next machine of the same kind had no IFMA, which is the probable cause: the lanes have not been timed on many cores.
+A later run without IFMA gave [the same figures](../docs/performance.md#signatures-and-handovers). In the first one, rebuilds with seeds 1 to 3 took 8.8, 9.4 and
+13.3 s on the standard ledger, and 9.2, 8.7 and 8.4 s on the reference ledger. The slow one also took half as much CPU time again, and did not recur.
 
 ## Threads
 
