@@ -237,3 +237,14 @@ The simulator is 10% too fast on one full link. In the stampede it depends on th
 that a joiner serves fills its uplink and delays its own requests. On the machines, requests to stored nodes do not pass the
 5 Mbit/s cap, so those runs do not show this. The table is for the build of the stampede on machines; with the later
 changes to the probes, 1 Mbit/s gives 221 s.
+
+## Release 0.3.0
+
+### Questions that one machine cannot answer
+
+| Question | Why 32 cores cannot answer it | Smallest set of machines |
+| --- | --- | --- |
+| How many shaped nodes does a core carry at MTU 1500, with 2 MB live blocks? | Loopback has no tunnel and no small packets. The answer sizes the last run. | 50 of 2 cores: `home-stampede-rehearsal.toml` |
+| Is the new code faster than 9c8b573 where 6f1e2f3 was 1.7 times slower, with no violation? | That regression came from real queues and packet counts, and 800 nodes saturate 32 cores. | The same 100 of 1 core: `stampede-rehearsal.toml` |
+| Does a rebuild of 200 GB still hold its link and its memory, also after a chosen 40% loss? | The slices take 1.45 TB of disk. | 202: `long-haul.toml` |
+| Do 2,000 joiners behind routers end within 1.5 times the limit, through a seal and a power loss? | 6,000 processes need over 1 TB of memory, and no run with real TCP has had introductions at this size. | From the first answer: `home-stampede.toml` |
