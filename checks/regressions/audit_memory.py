@@ -9,6 +9,7 @@ from client_support import read_peak_resident_bytes
 from harness import (
     Node,
     Verdict,
+    disable_raw_imports,
     import_distinct_slices,
     require_condition,
     run_long_check,
@@ -29,6 +30,7 @@ def start_holders(epoch_block_count: int, epoch_count: int) -> Node:
     chain = UnevenChain(block_interval_ms=600_000, body_bytes=BODY_BYTES, epoch_bytes=epoch_block_count * BODY_BYTES)
     chain.generate_blocks(epoch_count * epoch_block_count)
     *holders, node = nodes = [Node(chain.genesis_path) for _ in range(NODE_COUNT)]
+    disable_raw_imports()
     import_distinct_slices(nodes, chain.write_records(Path("archive"), chain.heights))
     node.seed_addresses = start_network(holders)
     return node

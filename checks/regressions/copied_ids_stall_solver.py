@@ -19,7 +19,17 @@ from pathlib import Path
 
 from blake3 import blake3
 from durability_support import log_progress, map_parallel
-from harness import Chain, Node, Verdict, require_condition, run_long_check, start_network, use_tmpfs, wait_for_exit
+from harness import (
+    Chain,
+    Node,
+    Verdict,
+    disable_raw_imports,
+    require_condition,
+    run_long_check,
+    start_network,
+    use_tmpfs,
+    wait_for_exit,
+)
 from mock_peer import (
     DROPLET,
     IS_CONTROL,
@@ -184,6 +194,7 @@ def check_copied_ids_stall_solver() -> Verdict:
     log_progress(f"peeling resolves {len(known_symbols)} of {SYMBOL_COUNT} symbols")
     archive_path = chain.write_records(Path("archive.blocks"), chain.heights)
     nodes = [Node(chain.genesis_path) for _ in slice_ids]
+    disable_raw_imports()
     map_parallel(lambda index: nodes[index].import_archive(archive_path, slice_ids[index]), range(len(nodes)))
     slices = load_slices(chain, archive_path, slice_ids)
     seed_addresses = start_network(nodes)

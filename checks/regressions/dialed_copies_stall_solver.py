@@ -21,7 +21,7 @@ from copied_ids_stall_solver import (
     peel_slices,
 )
 from durability_support import map_parallel
-from harness import Chain, Node, Verdict, list_files, run_long_check, start_network, use_tmpfs
+from harness import Chain, Node, Verdict, disable_raw_imports, list_files, run_long_check, start_network, use_tmpfs
 from mock_peer import IS_CONTROL, SLICE_DROPLET_COUNT, generate_fixed_history, load_droplets
 
 # The result of 40,000 swaps of a local search for the fewest symbols in 16 generations of peeling. 161 symbols peel.
@@ -73,6 +73,7 @@ def check_rebuild() -> Verdict:
     copied_ids = sorted(HONEST_IDS, key=score_sparse_droplets, reverse=True)[:LIAR_COUNT]
     slice_ids = HONEST_IDS + copied_ids
     nodes = [Node(chain.genesis_path) for _ in slice_ids]
+    disable_raw_imports()
     map_parallel(lambda index: nodes[index].import_archive(archive_path, slice_ids[index]), range(len(nodes)))
     droplet_bytes = len(load_droplets(chain, archive_path, 0)[0, 0])
     if not IS_CONTROL:

@@ -6,7 +6,16 @@ from pathlib import Path
 from typing import Any
 
 from client_support import IS_CONTROL
-from harness import Chain, Node, Verdict, import_distinct_slices, run_long_check, start_network, use_tmpfs
+from harness import (
+    Chain,
+    Node,
+    Verdict,
+    disable_raw_imports,
+    import_distinct_slices,
+    run_long_check,
+    start_network,
+    use_tmpfs,
+)
 
 HOLDER_COUNT = 150
 LIMIT_BYTES_PER_S = 64_000 if IS_CONTROL else 8000
@@ -19,6 +28,7 @@ def observe_joiner() -> Iterator[tuple[int, dict[str, Any]]]:
     """Yields the bytes that the limit has allowed so far and the joiner's status, every 5 s."""
     chain = Chain(body_bytes=100_000, epoch_bytes=8 << 20).generate_history(86)
     holders = [Node(chain.genesis_path) for _ in range(HOLDER_COUNT)]
+    disable_raw_imports()
     import_distinct_slices(holders, chain.write_records(Path("archive"), chain.heights))
     joiner = Node(chain.genesis_path, start_network(holders))
     start_time = time.monotonic()

@@ -7,7 +7,17 @@ import time
 from pathlib import Path
 
 from download_limit_exceeded import HOLDER_COUNT, LIMIT_BYTES_PER_S
-from harness import Chain, Node, Verdict, import_distinct_slices, run_long_check, start_network, use_tmpfs, wait_until
+from harness import (
+    Chain,
+    Node,
+    Verdict,
+    disable_raw_imports,
+    import_distinct_slices,
+    run_long_check,
+    start_network,
+    use_tmpfs,
+    wait_until,
+)
 
 BODY_BYTES = 100_000
 BLOCK_COUNT = 55
@@ -18,6 +28,7 @@ TIMEOUT_S = 2 * BLOCK_COUNT * BODY_BYTES / LIMIT_BYTES_PER_S
 def check_join_progress() -> Verdict:
     chain = Chain(body_bytes=BODY_BYTES, epoch_bytes=BLOCK_COUNT * BODY_BYTES).generate_history(BLOCK_COUNT)
     holders = [Node(chain.genesis_path) for _ in range(HOLDER_COUNT)]
+    disable_raw_imports()
     import_distinct_slices(holders, chain.write_records(Path("archive"), chain.heights))
     joiner = Node(chain.genesis_path, start_network(holders))
     start_time = time.monotonic()

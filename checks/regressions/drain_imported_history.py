@@ -12,6 +12,7 @@ from harness import (
     Chain,
     Node,
     Verdict,
+    disable_raw_imports,
     get_binary_path,
     import_distinct_slices,
     run_archive_verify,
@@ -37,6 +38,7 @@ def check_drain_imported_history() -> Verdict:
     chain = Chain(block_interval_ms=600_000, epoch_bytes=5 << 20).generate_history(81)
     nodes = [Node(chain.genesis_path) for _ in range(NODE_COUNT)]
     archive_path = chain.write_records(Path("archive.blocks"), chain.heights)
+    disable_raw_imports()
     import_distinct_slices(nodes, archive_path)
     seed_addresses = start_network(nodes)
     is_reported = IS_CONTROL or (

@@ -8,7 +8,17 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness import Chain, Node, Verdict, import_distinct_slices, run_long_check, run_tool, start_network, use_tmpfs
+from harness import (
+    Chain,
+    Node,
+    Verdict,
+    disable_raw_imports,
+    import_distinct_slices,
+    run_long_check,
+    run_tool,
+    start_network,
+    use_tmpfs,
+)
 from recovery_support import IS_CONTROL, fill_file_system, mount_limited_tmpfs
 
 NODE_COUNT = 105
@@ -27,6 +37,7 @@ def check_read_after_recovery() -> Verdict:
         nodes = [Node(chain.genesis_path) for _ in range(NODE_COUNT)]
         reader, volume = nodes[-1], mount_limited_tmpfs(Path("volume"), 40 << 20)
         reader.data_directory = volume / "data"
+        disable_raw_imports()
         import_distinct_slices(nodes, chain.write_records(Path("archive.blocks"), chain.heights))
         start_network(nodes)
         reader.require_status(ready=True)

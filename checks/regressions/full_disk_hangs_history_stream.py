@@ -8,7 +8,16 @@ import io
 import time
 from pathlib import Path
 
-from harness import Chain, Node, Verdict, import_distinct_slices, run_long_check, start_network, use_tmpfs
+from harness import (
+    Chain,
+    Node,
+    Verdict,
+    disable_raw_imports,
+    import_distinct_slices,
+    run_long_check,
+    start_network,
+    use_tmpfs,
+)
 from recovery_support import IS_CONTROL, fill_file_system, mount_limited_tmpfs
 
 NODE_COUNT = 105
@@ -23,6 +32,7 @@ def check_stream_on_full_disk() -> Verdict:
         nodes = [Node(chain.genesis_path) for _ in range(NODE_COUNT)]
         reader, volume = nodes[-1], mount_limited_tmpfs(Path("volume"), 40 << 20)
         reader.data_directory = volume / "data"
+        disable_raw_imports()
         import_distinct_slices(nodes, chain.write_records(Path("archive.blocks"), chain.heights))
         start_network(nodes)
         reader.require_status(ready=True)

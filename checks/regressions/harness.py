@@ -686,6 +686,11 @@ def damage_record(path: Path) -> None:
     flip_bit(path, 48)
 
 
+def disable_raw_imports() -> None:
+    """Makes the nodes that start from now on keep imported history coded, although they are too few to save it."""
+    os.environ["CISTERN_RAW_IMPORTS"] = "false"
+
+
 def import_distinct_slices(nodes: Sequence[Node], archive_path: Path) -> None:
     """Imports `archive_path` into each of `nodes`, with its index as the slice id."""
     with ThreadPoolExecutor(4) as executor:

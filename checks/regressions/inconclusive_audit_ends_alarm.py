@@ -14,6 +14,7 @@ from harness import (
     Ed25519PrivateKey,
     Node,
     Verdict,
+    disable_raw_imports,
     import_distinct_slices,
     require_condition,
     run_long_check,
@@ -46,6 +47,7 @@ def check_inconclusive_audit_ends_alarm() -> Verdict:
     chain = Chain(block_interval_ms=600_000, body_bytes=16_384, epoch_bytes=8 << 20).generate_history(513)
     archive_path = chain.write_records(Path("archive.blocks"), chain.heights)
     nodes = [Node(chain.genesis_path) for _ in range(HONEST_HOLDER_COUNT)]
+    disable_raw_imports()
     import_distinct_slices(nodes, archive_path)
     observer = Node(chain.genesis_path, start_network(nodes)).import_archive(archive_path, 1000)
     observer.start_process().require_status()

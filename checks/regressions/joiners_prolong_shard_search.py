@@ -11,7 +11,16 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 from client_support import IS_CONTROL, VariableChain
-from harness import Node, Verdict, import_distinct_slices, require_condition, run_long_check, use_tmpfs, wait_until
+from harness import (
+    Node,
+    Verdict,
+    disable_raw_imports,
+    import_distinct_slices,
+    require_condition,
+    run_long_check,
+    use_tmpfs,
+    wait_until,
+)
 
 NODE_COUNT = 130
 DEPARTED_COUNT = 20
@@ -28,6 +37,7 @@ JOIN_INTERVAL_S = 5
 def start_partly_pruned_network(chain: VariableChain) -> list[Node]:
     """Returns the nodes, of which those with an even index have pruned the certificates of the first intervals."""
     nodes = [Node(chain.genesis_path) for _ in range(NODE_COUNT)]
+    disable_raw_imports()
     import_distinct_slices(nodes, chain.write_records(Path("archive"), chain.heights))
     for index, node in enumerate(nodes):
         node.seed_addresses = [seed.listen_address for seed in nodes[:3]]

@@ -11,6 +11,7 @@ from harness import (
     Chain,
     Node,
     Verdict,
+    disable_raw_imports,
     import_distinct_slices,
     require_condition,
     run_long_check,
@@ -31,6 +32,7 @@ def check_prune_raises_stale_alarm() -> Verdict:
     chain = Chain(body_bytes=32_768, epoch_bytes=5 << 20).generate_history(EPOCH_BLOCK_COUNT + 10)
     archive_path = chain.write_records(Path("archive.blocks"), chain.heights)
     nodes = [Node(chain.genesis_path) for _ in range(FINAL_NODE_COUNT)]
+    disable_raw_imports()
     import_distinct_slices(nodes, archive_path)
     observer = Node(chain.genesis_path).start_process("--slice-id", 1000).require_status()
     observer.load_blocks(chain, chain.heights).require_status(slice_epoch_count=1).stop_process()

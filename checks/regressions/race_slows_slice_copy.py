@@ -10,6 +10,7 @@ from harness import (
     Chain,
     Node,
     Verdict,
+    disable_raw_imports,
     import_distinct_slices,
     require_condition,
     run_long_check,
@@ -33,6 +34,7 @@ def check_join_time() -> Verdict:
     chain.generate_history(EPOCH_COUNT * EPOCH_BLOCK_COUNT + 1)
     archive_path = chain.write_records(Path("archive.blocks"), chain.heights)
     nodes = [Node(chain.genesis_path) for _ in range(NODE_COUNT)]
+    disable_raw_imports()
     import_distinct_slices(nodes, archive_path)
     seed_addresses = start_network(nodes)
     sign_manifests(chain, archive_path, nodes[0])

@@ -8,7 +8,7 @@ import collections
 import subprocess
 from pathlib import Path
 
-from harness import Node, Verdict, import_distinct_slices, run_long_check, start_network, use_tmpfs
+from harness import Node, Verdict, disable_raw_imports, import_distinct_slices, run_long_check, start_network, use_tmpfs
 from stream_support import IS_CONTROL, UnevenChain, map_in_parallel
 
 NODE_COUNT = 124
@@ -23,6 +23,7 @@ def check_reads() -> Verdict:
     chain = UnevenChain(block_interval_ms=600_000, body_bytes=BODY_BYTES, epoch_bytes=EPOCH_BLOCK_COUNT * BODY_BYTES)
     chain.generate_blocks(EPOCH_COUNT * EPOCH_BLOCK_COUNT)
     *holders, node = nodes = [Node(chain.genesis_path) for _ in range(NODE_COUNT)]
+    disable_raw_imports()
     import_distinct_slices(nodes, chain.write_records(Path("archive"), chain.heights))
     node.seed_addresses = start_network(holders)
     stdout = subprocess.DEVNULL if IS_CONTROL else subprocess.PIPE

@@ -12,6 +12,7 @@ from harness import (
     Chain,
     Node,
     Verdict,
+    disable_raw_imports,
     import_distinct_slices,
     run_long_check,
     run_tool,
@@ -31,6 +32,7 @@ def check_retention_fills_output_disk() -> Verdict:
     chain = Chain(body_bytes=BODY_BYTES, epoch_bytes=EPOCH_BYTES)
     chain.generate_history(EPOCH_COUNT * EPOCH_BYTES // BODY_BYTES + 1)
     holders = [Node(chain.genesis_path) for _ in range(HOLDER_COUNT)]
+    disable_raw_imports()
     import_distinct_slices(holders, chain.write_records(Path("archive.blocks"), chain.heights))
     start_nodes(holders, [start_source_node(chain).listen_address])
     require_nodes(holders, 300, unsaved_epoch_count=EPOCH_COUNT)

@@ -10,6 +10,7 @@ from pathlib import Path
 from harness import (
     Chain,
     Verdict,
+    disable_raw_imports,
     import_distinct_slices,
     require_condition,
     run_long_check,
@@ -39,6 +40,7 @@ def check_join_time() -> Verdict:
     archive_path = chain.write_records(Path("archive.blocks"), chain.heights)
     run_tool("ip", "route", "add", "local", "10.64.0.0/16", "dev", "lo")
     nodes = [create_remote_node(chain.genesis_path, index) for index in range(DISTINCT_COUNT + DUPLICATE_COUNT)]
+    disable_raw_imports()
     import_distinct_slices(nodes[:DISTINCT_COUNT], archive_path)
     for index, node in enumerate(nodes[DISTINCT_COUNT:]):
         node.import_archive(archive_path, index % SHARED_ID_COUNT)

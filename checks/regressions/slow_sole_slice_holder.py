@@ -10,6 +10,7 @@ from harness import (
     Chain,
     Node,
     Verdict,
+    disable_raw_imports,
     import_distinct_slices,
     require_condition,
     run_long_check,
@@ -32,6 +33,7 @@ def check_join_time() -> Verdict:
     chain.generate_history(EPOCH_COUNT * EPOCH_BLOCK_COUNT + 2)
     archive_path = chain.write_records(Path("archive.blocks"), chain.heights)
     *nodes, sole_holder = [Node(chain.genesis_path) for _ in range(NODE_COUNT + 1)]
+    disable_raw_imports()
     import_distinct_slices([*nodes, sole_holder], archive_path)
     sole_holder.seed_addresses = start_network(nodes)
     sole_holder.start_process(*([] if IS_CONTROL else ["--upload-limit", "10KB/s"])).require_status()

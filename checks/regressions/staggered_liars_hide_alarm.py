@@ -16,6 +16,7 @@ from harness import (
     Ed25519PrivateKey,
     Node,
     Verdict,
+    disable_raw_imports,
     import_distinct_slices,
     require_condition,
     run_long_check,
@@ -125,6 +126,7 @@ def check_staggered_liars_hide_alarm() -> Verdict:
     archive_path = chain.write_records(Path("archive.blocks"), chain.heights)
     droplet_bytes = len(load_droplets(chain, archive_path, 0)[0, 0])
     nodes = [Node(chain.genesis_path) for _ in range(HONEST_HOLDER_COUNT)]
+    disable_raw_imports()
     import_distinct_slices(nodes, archive_path)
     seed_addresses = start_network(nodes)
     observer = Node(chain.genesis_path, seed_addresses).import_archive(archive_path, 1000).start_process()

@@ -8,7 +8,7 @@ import threading
 import time
 from pathlib import Path
 
-from harness import Node, Verdict, import_distinct_slices, run_long_check, use_tmpfs, wait_until
+from harness import Node, Verdict, disable_raw_imports, import_distinct_slices, run_long_check, use_tmpfs, wait_until
 from stream_starves_read import BODY_BYTES, EPOCH_BLOCK_COUNT, EPOCH_COUNT, HOLDER_OPTIONS, NODE_OPTIONS
 from stream_support import IS_CONTROL, UnevenChain, read_stream
 
@@ -23,6 +23,7 @@ def check_stream_starves_missing_slice() -> Verdict:
         chain = UnevenChain(block_interval_ms=600_000, body_bytes=BODY_BYTES, epoch_bytes=epoch_bytes)
         chain.generate_blocks(EPOCH_COUNT * EPOCH_BLOCK_COUNT)
         *holders, node = [Node(chain.genesis_path) for _ in range(SLICE_COUNT + 1)]
+        disable_raw_imports()
         import_distinct_slices(holders, chain.write_records(Path("archive"), chain.heights))
         held_heights = chain.heights[: -MISSED_EPOCH_COUNT * EPOCH_BLOCK_COUNT]
         node.import_archive(chain.write_records(Path("archive"), held_heights), SLICE_COUNT)

@@ -9,7 +9,16 @@ import time
 from collections.abc import Sequence
 from pathlib import Path
 
-from harness import Node, Verdict, import_distinct_slices, require_condition, run_long_check, use_tmpfs, wait_until
+from harness import (
+    Node,
+    Verdict,
+    disable_raw_imports,
+    import_distinct_slices,
+    require_condition,
+    run_long_check,
+    use_tmpfs,
+    wait_until,
+)
 from stream_support import IS_CONTROL, UnevenChain, read_stream
 
 BODY_BYTES = 200_000
@@ -27,6 +36,7 @@ def start_reading_node(slice_count: int) -> tuple[UnevenChain, Node]:
     chain = UnevenChain(block_interval_ms=600_000, body_bytes=BODY_BYTES, epoch_bytes=EPOCH_BLOCK_COUNT * BODY_BYTES)
     chain.generate_blocks(EPOCH_COUNT * EPOCH_BLOCK_COUNT)
     nodes = [Node(chain.genesis_path) for _ in range(slice_count)]
+    disable_raw_imports()
     import_distinct_slices(nodes, chain.write_records(Path("archive"), chain.heights))
     for node in nodes:
         node.seed_addresses = [seed.listen_address for seed in nodes[:3]]

@@ -24,6 +24,7 @@ from harness import (
     Block,
     Chain,
     Node,
+    disable_raw_imports,
     get_unix_time_ms,
     import_distinct_slices,
     start_network,
@@ -234,6 +235,7 @@ def start_coded_network(node_count: int, epoch_count: int) -> tuple[UnevenChain,
     chain = UnevenChain(block_interval_ms=600_000, body_bytes=65_536, epoch_bytes=CODED_EPOCH_BLOCK_COUNT * 65_536)
     chain.generate_blocks(epoch_count * CODED_EPOCH_BLOCK_COUNT)
     *holders, node = [Node(chain.genesis_path) for _ in range(node_count)]
+    disable_raw_imports()
     import_distinct_slices([*holders, node], chain.write_records(Path("archive"), chain.heights))
     node.seed_addresses = start_network(holders)
     return chain, node

@@ -11,7 +11,16 @@ import subprocess
 import time
 from pathlib import Path
 
-from harness import Node, Verdict, import_distinct_slices, require_condition, run_long_check, start_network, use_tmpfs
+from harness import (
+    Node,
+    Verdict,
+    disable_raw_imports,
+    import_distinct_slices,
+    require_condition,
+    run_long_check,
+    start_network,
+    use_tmpfs,
+)
 from mock_peer import (
     CERTIFICATE_INDEX,
     CertificateClaimant,
@@ -64,6 +73,7 @@ def check_survey_memory() -> Verdict:
     chain = UnevenChain(block_interval_ms=600_000, body_bytes=BODY_BYTES, epoch_bytes=EPOCH_BLOCK_COUNT * BODY_BYTES)
     chain.generate_blocks(3 * EPOCH_BLOCK_COUNT, lambda height: height % 64 == 0)
     *holders, node = nodes = [Node(chain.genesis_path) for _ in range(NODE_COUNT)]
+    disable_raw_imports()
     import_distinct_slices(nodes, chain.write_records(Path("archive"), chain.heights))
     node.seed_addresses = start_network(holders)
     # A node asks only for the shards of an interval that lacks a scheduled certificate.

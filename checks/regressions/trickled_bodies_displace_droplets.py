@@ -12,6 +12,7 @@ from harness import (
     Chain,
     Node,
     Verdict,
+    disable_raw_imports,
     import_distinct_slices,
     run_long_check,
     start_network,
@@ -56,6 +57,7 @@ class BodyTrickler(MockPeer):
 def check_trickled_bodies_displace_droplets() -> Verdict:
     chain = Chain(block_interval_ms=600_000, body_bytes=1 << 15, epoch_bytes=32 << 20).generate_history(BLOCK_COUNT)
     nodes = [Node(chain.genesis_path) for _ in range(HONEST_NODE_COUNT)]
+    disable_raw_imports()
     import_distinct_slices(nodes, chain.write_records(Path("archive.blocks"), chain.heights))
     seed_addresses = start_network(nodes)
     time.sleep(20)  # The addresses propagate, and the audits after the imports end.

@@ -1,17 +1,19 @@
-# Unsaved history can exist only as slices (open; the drain covers only a planned retirement)
+# Unsaved history could exist only as slices
 
 - **Found by:** a model that compared the documents.
 - **How it showed:** 130 nodes import an epoch, and 40% of them leave. The other 78 cannot rebuild it, and only the archive has it.
 - **Cause:** `import` keeps only a slice of each sealed epoch. A node [fetches an unsaved epoch raw](slice_join_drops_unsaved_epochs.md)
   only if a peer offers it so.
-- **Tests:** the expected failure `checks/regressions/unsaved_history_not_raw.py`, `drain_imported_history.py` beside it, and `a_node_keeps_every_unsaved_epoch_although_false_claims_would_save_it`.
+- **Fix:** [importers rebuild it and keep it raw](#the-fix-attempt-1-with-five-conditions).
+- **Tests:** `checks/regressions/unsaved_history_not_raw.py`, `saving_importers_download_nothing.py` and `drain_imported_history.py` beside it,
+  the protocol tests in `durability/imports.rs`, and `a_node_keeps_every_unsaved_epoch_although_false_claims_would_save_it`.
 
 ## Attempt 1: rebuild the epoch and keep it raw
 
-`experiments/raw-imports.patch` makes a running node rebuild each epoch that its census finds unsaved and that has enough droplets,
+A patch made a running node rebuild each epoch that its census finds unsaved and that has enough droplets,
 and store it raw. **It passes the script:** all 130 nodes hold the epoch raw, and the newcomer rebuilds it from 78.
 
-It was rejected because it gives up the 1.5% in ordinary use:
+It was rejected in that form because it gives up the 1.5% in ordinary use:
 
 - 210 nodes imported two epochs with random ids, as the manual of 0.1.0 describes, and had 183 distinct ones. Every node began to
   rebuild. After 80 s they had downloaded 75 times the history, and the first directories held 55% of it, on their way to 100%.
@@ -23,7 +25,7 @@ It was rejected because it gives up the 1.5% in ordinary use:
   audited. A shrinking network would therefore fill its disks where it now repairs within the 1.5%.
 - With 14 TB it protects nothing. The adversary picks the 40%, so over 40% of the nodes must keep each epoch: 5.6 TB a node.
 
-A reviewing model holds that the data should win here too, within the disk space. The patch is that fix, at these costs.
+A reviewing model held that the data should win here too, within the disk space.
 
 ## Attempt 2: repair at once
 
@@ -39,6 +41,32 @@ So in 0.2.0, 130 importers with large blocks survived that loss from their first
 repair only history that was once saved, so that a network can [start from an archive](../archive.md). An earlier audit was not
 adopted. It gives no bound against a chosen loss, and does not fix the script. At `--repair-limit`, 14 TB take longer than the audit's
 delay by orders of magnitude, and each small network would repeat its history's download on every node while it starts.
+
+## The fix: attempt 1 with five conditions
+
+| Condition | The cost of attempt 1 that it removes |
+| --- | --- |
+| The directory has run `import`, or is of an earlier release, which did not record that. | A joiner of a shrunken network has no mark, and would store all history. |
+| The node's own marks and estimates never found the epoch saved, and no manifest key signed it as archived. | A shrinking network still repairs within the 1.5%. |
+| A second census finds no more slices than the first. The delay is that of an early audit after one backoff: 10 to 15 s with epochs of 5 MiB, 5 to 9 minutes by default. | A network that is starting downloads nothing. |
+| All those epochs fit on the disk. | No node fills its disk with a part of 14 TB. |
+| The rebuilds keep `--repair-limit`. | Newcomers, which are what saves the history, keep their share of the uplinks. |
+
+The rest is existing machinery. The decoded epoch is challenged before it is written, like a partly raw one, so a wrong census stores nothing.
+Once any node offers it raw, the others fetch the bodies, which costs less than their own rebuild. The ordinary proof prunes it.
+
+The unchanged script passes: all 130 nodes held the epoch raw, and the newcomer rebuilt it from 78 in 0.2 s. Of 210 importers that started in seven waves
+4 s apart, none rebuilt anything. What remains of the cost is intended: a network that stays at 86 to 264 nodes keeps all history on every node, as it does
+with posted blocks.
+
+False claims can restart the delay only by raising the highest count so far, so at most until they would save the epoch. From there, audits that keep
+verifying too few holders make it unsaved. Peers' repair droplets do not count as a sign that it was once saved, although they do for repairs: 0.2.0 mints
+them for unsaved history, and one liar could else veto the rebuild.
+
+Letting `import` keep the bodies was rejected. It needs no download and also covers under 86 nodes, but every importer of a network that does save
+would write all history first.
+
+Thirty scripts use 100 to 180 importers as a cheap source of coded history. They now set `--raw-imports false`, or they would test raw fetches.
 
 ## What no fix can do
 

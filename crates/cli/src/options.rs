@@ -188,6 +188,17 @@ pub(crate) struct NodeOptions {
     #[arg(long, value_name = "RATE", help_heading = "Coverage")]
     repair_limit: Option<Rate>,
 
+    /// Whether to rebuild imported history that the network cannot save, at --repair-limit, and keep it raw. Without it,
+    /// only the archive protects that history [default: true]
+    #[arg(
+        long,
+        value_name = "BOOL",
+        env = "CISTERN_RAW_IMPORTS",
+        hide_env_values = true,
+        help_heading = "Coverage"
+    )]
+    raw_imports: Option<bool>,
+
     /// The bound on resident memory and socket buffers, such as `512MiB` [default: by machine and cgroup, up to 4GiB]
     #[arg(long, value_name = "SIZE", help_heading = "Limits")]
     pub(crate) memory_limit: Option<Size>,
@@ -315,6 +326,7 @@ impl NodeOptions {
                     Duration::from_secs(seconds.get().into())
                 }),
                 is_repair_enabled: self.repair.unwrap_or(defaults.coverage.is_repair_enabled),
+                keeps_imports_raw: self.raw_imports.unwrap_or(defaults.coverage.keeps_imports_raw),
                 repair_bytes_per_s: self
                     .repair_limit
                     .map_or(defaults.coverage.repair_bytes_per_s, |rate| rate.bytes_per_s),

@@ -191,6 +191,7 @@ pub fn import_blocks_until(
     let lengths: Vec<Option<u64>> = inputs.iter().map(ImportInput::read_length).collect::<Result<_, _>>()?;
     let progress = ImportProgress { total_bytes: lengths.into_iter().sum(), ..Default::default() };
     let store = Arc::new(open_directory::<ImportError>(data_directory, genesis, *slice_id)?);
+    store.update_superblock(|superblock| superblock.has_imported = true)?;
     let run_hooks = (|_: &BlockRun| (), |_, ()| Ok(()));
     import_into_store(config, &store, ResumePoint::default(), stop_flag, (progress, on_progress), run_hooks)
 }

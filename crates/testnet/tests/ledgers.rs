@@ -170,6 +170,8 @@ fn spawn_command(directory: &Path, index: u16, arguments: &str, lie: Option<&str
     let launch_path = directory.join(format!("{index}.json"));
     fs::write(&launch_path, serde_json::to_vec(&launch).unwrap()).unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_cistern-testnet"));
+    // The rebuilds must decode droplets, although too few nodes are honest to save the history.
+    command.env("CISTERN_RAW_IMPORTS", "false");
     command.current_dir(directory).env_remove("RUST_LOG").arg(SUBCOMMAND_NAME).arg(launch_path);
     NodeProcess(
         command.stderr(File::create(directory.join(format!("{index}.log"))).unwrap()).spawn().unwrap(),

@@ -307,6 +307,7 @@ fn get_inventory(store: &Store) -> Inventory {
         raw_heights: store.get_raw_heights(),
         archived_epochs: Default::default(),
         saved_epochs: store.get_saved_epochs(),
+        has_imported: store.may_have_imported(),
         verified_epochs: store.get_verified_epochs(),
         manifest_epochs: &store.get_manifest_epochs() | &key_manifest_epochs,
         key_manifest_epochs,

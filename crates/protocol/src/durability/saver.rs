@@ -9,7 +9,6 @@ use cistern_code::Buffer;
 use super::challenge::{CHALLENGE_TIMEOUT, Challenge, MAX_CHALLENGE_DURATION};
 use super::tour::HolderTour;
 use crate::fetch::{Peer, PendingRequest, Requester};
-use crate::history::rebuild::Rebuild;
 use crate::peers::{Peering, TourProgress};
 use crate::saved_rule::{SavedRule, Tally, Verdict};
 use crate::state::blame::blame_false_droplet;
@@ -48,7 +47,7 @@ pub struct ChallengeProgress {
     pub is_limited_by_subnet_cap: bool,
 }
 
-/// A partly raw epoch that is checked against its complete decoder.
+/// A partly raw or imported epoch that is checked against its complete decoder.
 #[derive(Clone, Copy, Debug)]
 struct DecodedEpoch {
     epoch: u64,
@@ -145,23 +144,23 @@ impl Saver {
         epochs.filter(|epoch| !self.challenges.contains_key(epoch)).take(MAX_CHALLENGE_COUNT).collect()
     }
 
-    /// Challenges the holders of a partly raw epoch while its decoder is open, so that a saved one never reaches the
+    /// Challenges the holders of `decoded_epoch` while its decoder is open, so that a saved one never reaches the
     /// disk. Returns the epoch if it must be stored raw, since no proof is in sight, or may be, within the window.
     pub(crate) fn review_decoded_epoch(
         &mut self,
         node: &NodeState,
         peering: &Peering,
         fetcher: &Fetcher,
-        rebuild: &Rebuild,
+        decoded_epoch: Option<u64>,
     ) -> Option<u64> {
-        let (now, partial_epoch) = (node.get_time(), rebuild.find_unproven_partial_epoch(node));
-        let epoch = partial_epoch.filter(|epoch| !node.get_window_epochs().contains(epoch));
+        let now = node.get_time();
+        let epoch = decoded_epoch.filter(|epoch| !node.get_window_epochs().contains(epoch));
         if let Some(closed) = self.decoded_epoch.take_if(|decoded| Some(decoded.epoch) != epoch)
             && !node.local.has_all_bodies(closed.epoch)
         {
             self.challenges.remove(&closed.epoch);
         }
-        let Some(epoch) = epoch else { return partial_epoch };
+        let Some(epoch) = epoch else { return decoded_epoch };
         let tally = if now >= self.poll_at {
             self.count_holders(node, peering, fetcher, epoch)
         } else {

@@ -140,11 +140,18 @@ pub struct CoverageConfig {
     pub is_repair_enabled: bool,
     /// The mean download rate of repairs, whatever peers do. Default: 4 Mbit/s.
     pub repair_bytes_per_s: NonZeroU64,
+    /// Whether the node rebuilds the imported epochs that the network cannot save, and stores them raw. Default: true.
+    pub keeps_imports_raw: bool,
 }
 
 impl Default for CoverageConfig {
     fn default() -> Self {
         let repair_bytes_per_s = NonZeroU64::new(500_000).expect("the rate is positive");
-        Self { audit_interval: Duration::from_hours(6), is_repair_enabled: true, repair_bytes_per_s }
+        Self {
+            audit_interval: Duration::from_hours(6),
+            is_repair_enabled: true,
+            repair_bytes_per_s,
+            keeps_imports_raw: true,
+        }
     }
 }

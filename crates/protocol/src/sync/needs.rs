@@ -64,7 +64,7 @@ pub(crate) struct Needs {
     raw_distrusted_until: Duration,
     /// Since when the epoch of `raw_progress` has been the first.
     raw_started_at: Duration,
-    /// The epoch that the check of a manifest needs whole.
+    /// The epoch that the check of a manifest, or the retention of an import, needs whole.
     pub(crate) checked_epoch: Option<u64>,
     /// Until this time, droplets are preferred as soon as they may suffice.
     raw_slow_until: Duration,

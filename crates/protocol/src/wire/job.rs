@@ -322,6 +322,8 @@ pub struct Inventory {
     pub archived_epochs: RangeSet<u64>,
     /// The epochs that this node has once found to be saved. The mark permits no deletion.
     pub saved_epochs: RangeSet<u64>,
+    /// Whether a slice may come from `import`, which keeps no raw copy of an unsaved epoch.
+    pub has_imported: bool,
     /// The epochs of which this node has checked every body itself.
     pub verified_epochs: RangeSet<u64>,
     /// The epochs whose manifest is stored.

@@ -119,6 +119,7 @@ impl Store {
         self.superblock.update_in_memory(|superblock| {
             superblock.is_leaving |= previous.is_leaving;
             superblock.unknown_heights.extend(previous.unknown_heights);
+            superblock.has_imported |= previous.has_imported;
             superblock.inherited_next_height =
                 superblock.inherited_next_height.max(previous.inherited_next_height);
         });

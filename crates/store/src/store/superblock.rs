@@ -7,6 +7,11 @@ use crate::error::Result;
 use crate::superblock::Superblock;
 
 impl Store {
+    /// Returns whether a slice may come from `import`. Earlier releases did not record that.
+    pub fn may_have_imported(&self) -> bool {
+        self.inspect_superblock(|superblock| superblock.has_imported || superblock.inherited_next_height > 0)
+    }
+
     /// Passes the superblock to `inspect`, which must not call the store. It uses only memory.
     pub fn inspect_superblock<T>(&self, inspect: impl FnOnce(&Superblock) -> T) -> T {
         self.superblock.inspect(inspect)

@@ -26,6 +26,7 @@ impl Superblock {
             (self.pin, self.halt) = (preserved.pin, self.halt.or(preserved.halt));
         }
         self.is_leaving |= preserved.is_leaving;
+        self.has_imported |= preserved.has_imported;
         self.inherited_next_height = self.inherited_next_height.max(preserved.inherited_next_height);
         self.durable_tip =
             preserved.durable_tip.into_iter().chain(self.durable_tip).max_by_key(|tip| tip.height);

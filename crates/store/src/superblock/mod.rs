@@ -50,6 +50,8 @@ pub struct Superblock {
     pub halt: Option<BlockPin>,
     /// Whether the node is being retired.
     pub is_leaving: bool,
+    /// Whether `import` has run on the directory.
+    pub has_imported: bool,
     /// The end of the gapless prefix of blocks that the directory held, raw or as its slice, when it was migrated.
     pub inherited_next_height: u64,
     /// The epochs in which the node has checked every body.

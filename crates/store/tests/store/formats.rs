@@ -43,7 +43,7 @@ fn encoding_is_pinned() {
             let expected_fields = [
                 "070100".to_owned(),                          // Slice id 7, assigned, no draw.
                 format!("018604{tip_id}8704"),                // The tip at height 518, and 519 headers.
-                "00000000".to_owned(), // No pin, no halt, not leaving, nothing inherited.
+                "0000000000".to_owned(), // No pin, no halt, not leaving, no import, nothing inherited.
                 "0103040001000200".to_owned(), // Verified epochs 3..4, none saved, verified intervals 0..2, none suspect.
                 "00".to_owned(),               // No unknown heights.
                 "028204840485048704".to_owned(), // Raw heights 514..516 and 517..519.

@@ -2,6 +2,7 @@
 
 mod audit;
 mod estimate;
+mod imports;
 mod policy;
 mod repair;
 mod report;
@@ -27,6 +28,7 @@ pub use crate::state::repair_lists::MAX_REPAIR_DROPLET_COUNT;
 
 use self::audit::{Audit, AuditNeeds};
 use self::estimate::{Tallies, find_lowest};
+use self::imports::ImportRetention;
 use self::repair::Repairer;
 use self::report::AuditResult;
 use self::schedule::{AuditKind, AuditSchedule, iter_unconfirmed_epochs};
@@ -71,6 +73,7 @@ pub(crate) struct Coverage {
     is_limited_by_subnet_cap: bool,
     audited_epoch_count: u64,
     pub(crate) repairer: Repairer,
+    pub(crate) imports: ImportRetention,
 }
 
 impl Coverage {
@@ -89,6 +92,7 @@ impl Coverage {
             is_limited_by_subnet_cap: false,
             audited_epoch_count: 0,
             repairer: Repairer::default(),
+            imports: ImportRetention::default(),
         }
     }
 
@@ -148,7 +152,7 @@ impl Coverage {
         if self.is_running() || self.requested_audit.is_some() {
             Duration::ZERO
         } else {
-            self.schedule.get_next_timeout()
+            self.schedule.get_next_timeout().min(self.imports.get_next_timeout())
         }
     }
 
@@ -430,6 +434,13 @@ impl Coverage {
             });
         self.is_limited_by_subnet_cap =
             is_limited_by_subnet_cap(node, peering, fetcher, epoch, audit.get_visited_claims().clone());
+        // Peers' repair droplets do not count here, since liars and release 0.2.0 mint them for unsaved history too.
+        let once_saved_epochs = self.repairer.list_once_saved_epochs(node, 0);
+        if let Some(census_at) =
+            self.imports.record_audit(node, fetcher, &result.tallies, &once_saved_epochs, audit.started_at)
+        {
+            self.schedule.repeat_census(census_at);
+        }
         if kind == AuditKind::Sampling {
             tracing::info!(epoch, live_slice_count, "audited an epoch");
             self.record_saved_epochs(node, peering, fetcher, actions, audit, select_verdict(Verdict::Saved));

@@ -19,7 +19,7 @@ use crate::wire::event::Actions;
 use crate::wire::job::{Job, LocalError};
 
 /// A rebuild that gains no symbol for this long ends the repairs until the next audit.
-const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
 struct Repair {
@@ -106,7 +106,7 @@ impl Repairer {
         self.queue = &low_epochs & &local.get_inventory().slice_epochs;
         let excluded = local.get_inventory().repair_epochs.union(local.get_raw_epochs());
         excluded.for_each(|range| self.queue.remove(range));
-        self.queue = &self.queue & &self.list_once_saved_epochs(node, summary);
+        self.queue = &self.queue & &self.list_once_saved_epochs(node, summary.repair_droplet_count);
         self.first_epoch = summary.epoch;
     }
 
@@ -114,8 +114,12 @@ impl Repairer {
     ///
     /// Estimates do not outlast a restart, so a mark stands for the earlier epochs too, unless those are archived. A node
     /// that has joined after a loss has no mark, and follows the peers that hold repair droplets.
-    fn list_once_saved_epochs(&self, node: &NodeState, summary: &AuditSummary) -> RangeSet<u64> {
-        let marked_end = match summary.repair_droplet_count {
+    pub(super) fn list_once_saved_epochs(
+        &self,
+        node: &NodeState,
+        repair_droplet_count: u32,
+    ) -> RangeSet<u64> {
+        let marked_end = match repair_droplet_count {
             0 => node.local.get_inventory().saved_epochs.last().map_or(0, |epochs| epochs.end),
             _ => node.local.get_epoch_count(),
         };

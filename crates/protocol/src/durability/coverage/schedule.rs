@@ -193,6 +193,10 @@ impl AuditSchedule {
         (self.early_at, self.attempt_count) = (Some(draw_early_time(node, fetcher, 0) + pause), 0);
     }
 
+    pub(super) fn repeat_census(&mut self, census_at: Duration) {
+        self.census_at = Some(census_at);
+    }
+
     pub(super) fn record_end(&mut self, kind: AuditKind, is_finished: bool) {
         self.census_at = is_finished.then_some(Duration::MAX);
         if kind == AuditKind::Census {
@@ -239,7 +243,7 @@ fn draw_periodic_time(node: &NodeState, fetcher: &mut Fetcher, factors: Range<f6
     node.get_time() + node.config.coverage.audit_interval.mul_f64(fetcher.rng.random_range(factors))
 }
 
-fn draw_early_time(node: &NodeState, fetcher: &mut Fetcher, attempt_count: u8) -> Duration {
+pub(super) fn draw_early_time(node: &NodeState, fetcher: &mut Fetcher, attempt_count: u8) -> Duration {
     let spread_s = node.config.coding.epoch_bytes as f64 / EARLY_SPREAD_BYTES_PER_S
         * EARLY_BACKOFF_FACTOR.powi(attempt_count.into());
     // The upper half of a spread that has grown, so that the backoff holds for every draw.

@@ -8,7 +8,10 @@ impl Protocol {
             return self.pruner.discard_read_epoch(&self.node, &mut self.actions, &self.streams);
         }
         let Self { node, peering, fetcher, actions, .. } = self;
-        let partial_epoch = self.saver.review_decoded_epoch(node, peering, fetcher, &self.rebuild);
+        let imported_epoch = (self.coverage.imports.epoch)
+            .filter(|&epoch| self.rebuild.is_complete(epoch) && !node.local.has_all_bodies(epoch));
+        let decoded_epoch = self.rebuild.find_unproven_partial_epoch(node).or(imported_epoch);
+        let partial_epoch = self.saver.review_decoded_epoch(node, peering, fetcher, decoded_epoch);
         self.pruner.poll(node, actions, &self.rebuild, &self.streams, partial_epoch);
     }
 

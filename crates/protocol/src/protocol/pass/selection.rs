@@ -19,6 +19,9 @@ impl Protocol {
         self.needs.preemption = Preemption { postponed_epochs, is_coverage_running, ..self.needs.preemption };
         self.needs.preemption.update_store_wait(node, fetcher, &self.rebuild, deferred_epochs);
         self.needs.window.select_epochs(node, fetcher, &self.rebuild, deferred_epochs);
+        self.coverage.imports.review_epochs(node, &self.rebuild);
+        let imported_epoch = self.coverage.imports.epoch;
+        self.needs.checked_epoch = self.needs.checked_epoch.or(imported_epoch);
         self.needs.update(
             node,
             peering,
@@ -31,7 +34,8 @@ impl Protocol {
         );
         self.bodies.probe.retain_verified_epochs(node, fetcher, &mut self.needs.reserve_blocked_epochs);
         self.needs.idle_epochs.extend(self.postponement.get_unavailable_epochs().iter().cloned());
-        self.needs.idle_epochs.extend(self.manifests.verifier.epoch.map(|epoch| epoch..epoch + 1));
+        let background_epochs = self.manifests.verifier.epoch.into_iter().chain(imported_epoch);
+        self.needs.idle_epochs.extend(background_epochs.map(|epoch| epoch..epoch + 1));
         self.needs.watch_raw_progress(node, fetcher, &self.bodies);
         self.coverage.follow_join(&mut self.manifests.join);
         self.coverage.review_needs(

@@ -4,6 +4,7 @@ mod alarms;
 mod consumers;
 mod copied_shards;
 mod drain;
+mod imports;
 mod join_state;
 mod network;
 mod postponement;
