@@ -79,6 +79,22 @@ node counts its own slice, as its peers do.
 | at risk | Too few holders exist, or too few passed three audits in a row. |
 | not checked yet | No audit has been conclusive since the start. `cistern coverage --audit` runs one. |
 
+## Holders that leave during an audit
+
+A review by another model found that an audit of hours marked its epoch saved by holders that had left since, and that a drain accepted the mark. Three
+tests in `stale_samples.rs` confirmed it: with holders unseen for 700 s, with holders that had reconnected as leaving, and with an audit that predated the drain.
+
+| Option | Verdict |
+| --- | --- |
+| Let samples expire for the whole audit | A slow link would then never verify 240 slices, and raise the alarm. |
+| Count only connected holders, as a rebuild does | An audit keeps about 112 sockets, and needs 200 holders. |
+| **Marks and estimates count a holder only if it was connected, as a holder of its slice, in the last 10 minutes** | Chosen. That is the bound of a challenge. By calculation, a link under 0.3 Mbit/s then marks no epoch; its alarm is unchanged. |
+
+A drain also restarts a running audit. The separate rule for holders of 0.1.0 became one case of this count.
+
+The same review found that a search for certificate shards took the sockets from an audit, which then raised a false alarm under `--max-connections 128`.
+The audit now precedes such searches.
+
 ## As built: the audit
 
 A node audits one random epoch every `--audit-interval-s`, and soon after an import or a join, to set `saved_height`. It
@@ -97,7 +113,7 @@ fetches history, but not for an unavailable epoch or a client that has stopped r
 interrupts is repeated after it, and a periodic one after about an eighth of the interval. A read that rebuilds its epoch only
 pauses an audit, unless that rebuild stalls for 3 s.
 
-An audit marks only its own epoch as saved. The others are *estimated* from the holders that passed, for the alarm and `coverage_margin`.
+An audit marks only its own epoch as saved, by the holders that it has seen in its last 10 minutes. The others are *estimated* from the holders that passed, for the alarm and `coverage_margin`.
 With up to 16 unproven epochs, a node audits each in turn. With more it does not, since an audit downloads 0.4 epochs. After an import or
 a join of a long history, `saved_height` therefore stays null or low, and only [`cistern verify`](../docs/monitoring.md#verifying-every-epoch) proves every epoch. Estimates are in
 memory only.

@@ -169,6 +169,6 @@ impl Challenge {
 }
 
 /// Whether `peer` still declares that it keeps the slice of `holder`.
-fn is_current(peer: &Peer, holder: &Holder) -> bool {
+pub(super) fn is_current(peer: &Peer, holder: &Holder) -> bool {
     !peer.is_temporary && !peer.is_provisional() && peer.announcement.slice == holder.slice
 }

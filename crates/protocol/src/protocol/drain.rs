@@ -25,6 +25,7 @@ impl Protocol {
         let drain = self.drain.get_or_insert_with(|| {
             // An earlier sample may be from a holder that has begun to leave since.
             self.saver.restart_challenges(self.node.get_time(), &mut self.peering);
+            self.coverage.interrupt_audit(&self.node, &self.peering, &mut self.fetcher, &mut self.actions);
             Drain::new(&mut self.node, &mut self.peering, successors)
         });
         if let Some(epoch) = drain.draw_slice_epoch(&mut self.fetcher.rng) {

@@ -21,14 +21,15 @@ use super::estimate::{LiveHolder, Tallies};
 use super::policy::get_audit_target_count;
 use super::report::{AuditResult, AuditSummary};
 use super::schedule::AuditKind;
-use crate::durability::overlaps::sum_overlaps;
+use crate::durability::challenge::MAX_CHALLENGE_DURATION;
+use crate::durability::overlaps::{select_epochs, sum_overlaps};
 use crate::fetch::{Lateness, Need, PendingRequest, Priority, Requester};
 use crate::history::reads::PeelSession;
 use crate::peers::Peering;
 use crate::saved_rule::{Holder, Response, Verdict};
 use crate::state::fetcher::Fetcher;
 use crate::state::holders::{
-    CongestedHolders, describe_claim, describe_reached_peer, is_dialable, is_permanent, list_holders,
+    CongestedHolders, describe_claim, describe_reached_peer, is_dialable, is_permanent,
 };
 use crate::state::node::NodeState;
 use crate::wire::event::Actions;
@@ -82,6 +83,8 @@ struct Candidate {
     /// How it counts if it passes.
     live: LiveHolder,
     state: SampleState,
+    /// When it was last connected as a holder of its slice. `None` once it has declared that it is none.
+    seen_at: Option<Duration>,
     /// The soliton droplet that decides the state. It is drawn once, or a holder with a part of its slice could
     /// refuse as busy until it is asked for that part.
     sample: Option<DropletId>,
@@ -256,9 +259,11 @@ impl Audit {
         let coding = &node.config.coding;
         let target_count = get_audit_target_count(coding);
         self.passed_slices.len() >= target_count as usize
-            && self.count_holders(node, peering, fetcher).0.iter().all(|(_, tally)| {
-                tally.verified_count >= target_count && tally.get_verdict(coding) == Verdict::Saved
-            })
+            && self.count_holders(node, peering, fetcher, |_| Response::Verified).0.iter().all(
+                |(_, tally)| {
+                    tally.verified_count >= target_count && tally.get_verdict(coding) == Verdict::Saved
+                },
+            )
     }
 
     /// Follows the holdings of this node and of the candidates. After a seal, the slices of the new epoch appear over seconds.
@@ -279,7 +284,7 @@ impl Audit {
     /// Adds the peers that have become candidates, and checks whether the other claimants can be dialed.
     pub(super) fn add_candidates(&mut self, node: &NodeState, peering: &mut Peering, fetcher: &Fetcher) {
         self.congested_holders.record_peers(peering, fetcher);
-        self.reconnect_candidates(peering, fetcher);
+        self.update_candidates(node, peering, fetcher);
         let (dialable, undialed): (Vec<_>, Vec<_>) = (fetcher.peers.iter())
             .filter(|(_, peer)| peer.has_durable_slice(self.epoch) && !self.keys.contains(&peer.info.key))
             .partition(|(_, peer)| is_dialable(peering, peer));
@@ -309,6 +314,7 @@ impl Audit {
                 holder,
                 live,
                 state,
+                seen_at: Some(node.get_time()),
                 sample: None,
                 busy_count: 0,
                 attempt: None,
@@ -433,19 +439,21 @@ impl Audit {
             .max(MIN_SAMPLE_TIMEOUT)
     }
 
-    /// Returns the tally of each epoch, and the verified holders that count.
+    /// Returns the tally of each epoch, and the verified holders that count. `get_passed_response` says how a candidate
+    /// with a correct sample counts.
     fn count_holders(
         &self,
         node: &NodeState,
         peering: &Peering,
         fetcher: &Fetcher,
+        get_passed_response: impl Fn(&Candidate) -> Response,
     ) -> (Tallies, Vec<&LiveHolder>) {
         let candidates = (self.candidates.iter())
             .filter(|candidate| candidate.state != SampleState::Failed && !peering.is_banned(candidate.key));
         let describe_candidate = |candidate: &Candidate| {
             let peer = fetcher.peers.get(candidate.connection);
             let response = match candidate.state {
-                SampleState::Passed => Response::Verified,
+                SampleState::Passed => get_passed_response(candidate),
                 _ => (peer.map(|peer| describe_claim(peering, peer)))
                     .or_else(|| self.get_visited_claims().get(&candidate.key).copied())
                     .map_or(Response::Unresponsive, |holder| holder.response),
@@ -488,20 +496,23 @@ impl Audit {
         (sum_overlaps(terms, self.epoch_count), counted.map(|(candidate, _)| &candidate.live).collect())
     }
 
-    /// Whether a verdict of "saved" holds without the holders that may be a `rebuild` of release 0.1.0.
-    pub(super) fn has_enough_permanent_holders(
+    /// The epochs that are saved by the holders which a challenge would count too. An audit can last hours, in which
+    /// samples accumulate from a network that never has enough holders at one time.
+    pub(super) fn list_saved_epochs(
         &self,
         node: &NodeState,
         peering: &Peering,
         fetcher: &Fetcher,
-    ) -> bool {
-        let passed = self.candidates.iter().filter(|candidate| candidate.state == SampleState::Passed);
-        let permanent = passed.clone().filter(|candidate| candidate.is_permanent);
-        passed.clone().all(|candidate| candidate.is_permanent) || {
-            let verified = permanent.map(|candidate| (candidate.key, candidate.holder)).collect();
-            let holders = list_holders(node, peering, fetcher, self.epoch, &verified);
-            node.config.get_saved_rule().prove_saved(self.epoch, &holders).is_some()
-        }
+    ) -> RangeSet<u64> {
+        let is_recent = |seen_at| node.get_time() <= seen_at + MAX_CHALLENGE_DURATION;
+        let (tallies, _) = self.count_holders(node, peering, fetcher, |candidate| {
+            match (candidate.seen_at.is_some_and(is_recent), candidate.is_permanent) {
+                (true, true) => Response::Verified,
+                (true, false) => Response::Claimed,
+                (false, _) => Response::Unconfirmed,
+            }
+        });
+        select_epochs(&tallies, |tally| tally.get_verdict(&node.config.coding) == Verdict::Saved)
     }
 
     pub(super) fn is_finished(&self, node: &NodeState, peering: &Peering, fetcher: &Fetcher) -> bool {
@@ -529,7 +540,7 @@ impl Audit {
     }
 
     pub(super) fn summarize(&self, node: &NodeState, peering: &Peering, fetcher: &Fetcher) -> AuditResult {
-        let (tallies, holders) = self.count_holders(node, peering, fetcher);
+        let (tallies, holders) = self.count_holders(node, peering, fetcher, |_| Response::Verified);
         let holders: Vec<LiveHolder> = holders.into_iter().cloned().collect();
         let count_candidates = |predicate: &dyn Fn(&Candidate) -> bool| {
             self.candidates.iter().filter(|candidate| predicate(candidate)).count() as u32

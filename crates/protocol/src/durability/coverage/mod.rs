@@ -324,7 +324,7 @@ impl Coverage {
     }
 
     /// Ends the audit, if one runs, in favor of other work. A requested one is repeated afterwards, and a periodic one soon.
-    fn interrupt_audit(
+    pub(crate) fn interrupt_audit(
         &mut self,
         node: &NodeState,
         peering: &Peering,
@@ -443,7 +443,10 @@ impl Coverage {
         }
         if kind == AuditKind::Sampling {
             tracing::info!(epoch, live_slice_count, "audited an epoch");
-            self.record_saved_epochs(node, peering, fetcher, actions, audit, select_verdict(Verdict::Saved));
+            if !select_verdict(Verdict::Saved).contains(&epoch) {
+                node.proofs.estimated_epochs.remove(epoch..epoch + 1);
+            }
+            self.record_saved_epochs(node, peering, fetcher, actions, audit);
             // The repairs of the last conclusive audit continue. More would add to the load of busy holders.
             if !is_inconclusive {
                 self.repairer.plan_repairs(
@@ -463,7 +466,7 @@ impl Coverage {
         }
     }
 
-    /// Marks only the epoch of `audit`. Its samples show nothing about the other `saved_epochs`, which are estimates.
+    /// Marks only the epoch of `audit`. Its samples show nothing about the other saved epochs, which are estimates.
     fn record_saved_epochs(
         &mut self,
         node: &mut NodeState,
@@ -471,22 +474,16 @@ impl Coverage {
         fetcher: &mut Fetcher,
         actions: &mut Actions,
         audit: &Audit,
-        saved_epochs: RangeSet<u64>,
     ) {
-        let (audited_epochs, is_saved) = (audit.epoch..audit.epoch + 1, saved_epochs.contains(&audit.epoch));
-        let has_permanent_holders = audit.has_enough_permanent_holders(node, peering, fetcher);
-        if has_permanent_holders {
-            self.repairer.once_estimated_epochs.extend(saved_epochs.iter().cloned());
-            node.proofs.estimated_epochs.extend(saved_epochs);
-        }
-        if !is_saved {
-            node.proofs.estimated_epochs.remove(audited_epochs);
-        } else if has_permanent_holders
+        let saved_epochs = audit.list_saved_epochs(node, peering, fetcher);
+        if saved_epochs.contains(&audit.epoch)
             && iter_unconfirmed_epochs(node).any(|epochs| epochs.contains(&audit.epoch))
         {
             self.schedule.record_confirmation(node, fetcher, audit);
-            actions.run_job(Job::MarkSaved(audited_epochs));
+            actions.run_job(Job::MarkSaved(audit.epoch..audit.epoch + 1));
         }
+        self.repairer.once_estimated_epochs.extend(saved_epochs.iter().cloned());
+        node.proofs.estimated_epochs.extend(saved_epochs);
     }
 
     fn find_lowest_epoch(&self, node: &NodeState) -> Option<(u64, Tally)> {

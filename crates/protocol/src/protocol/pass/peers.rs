@@ -38,12 +38,15 @@ impl Protocol {
                 is_peer_limited: may_replace_peers && self.rebuild.is_peer_limited,
                 is_from_window: self.needs.window.epochs.contains(&epoch),
             }
-        } else if let Some(epoch) = self.coverage.find_repaired_epoch().or_else(find_partial_epoch) {
-            PeerNeed::Checking { epoch }
-        } else if let Some(epoch) = self.certificates.find_searched_epoch(node) {
+        } else if let Some(epoch) = self.coverage.find_repaired_epoch() {
             PeerNeed::Checking { epoch }
         } else if self.coverage.get_epoch(node).is_some() {
+            // It takes the holders that it could not dial for lost, so no search may fill its sockets.
             PeerNeed::Auditing
+        } else if let Some(epoch) =
+            find_partial_epoch().or_else(|| self.certificates.find_searched_epoch(node))
+        {
+            PeerNeed::Checking { epoch }
         } else if !self.manifests.join.get_deferred_epochs().is_empty() {
             // The join finds its own holders, and a search for a newer tip would replace them.
             PeerNeed::Following

@@ -58,3 +58,73 @@ fn check_that_ends_after_the_maximum_challenge_duration_proves_nothing() {
         assert_eq!(network.pruned_epochs == [0], is_prune_expected, "{check_delay_s} s");
     }
 }
+
+/// Returns a node with only a slice, whose audit has verified the keys 101 to 105. They have disconnected, and the audit
+/// waits for a slow response.
+fn create_incomplete_audit() -> Network {
+    let mut network = Network::with_config(1, create_inventory(0..0), |config| {
+        // A node with a stale tip replaces its peers.
+        config.block_interval_ms = 3_600_000
+    });
+    network.answers_pings = true;
+    let connections =
+        Vec::from_iter((1..6).map(|slice| add_advertised_peer(&mut network, 100 + slice, slice)));
+    network.add_holders(6..7, Silent).protocol.request_audit(Some(0));
+    network.run_for(3).events.extend(connections.into_iter().map(Event::Disconnected));
+    assert_eq!(network.run_for(1).get_status().coverage.audit_count, 0);
+    network
+}
+
+fn finish_audit(network: &mut Network) -> bool {
+    network.add_holders(7..9, Honest);
+    while network.run_for(1).get_status().coverage.audit_count == 0 {}
+    network.run_for(1).inventory.saved_epochs.contains(&0)
+}
+
+#[test]
+fn audit_marks_no_epoch_by_holders_that_it_has_not_seen_for_ten_minutes() {
+    for (duration_s, is_mark_expected) in [(500, true), (700, false)] {
+        let mut network = create_incomplete_audit();
+        // Each response that has begun prolongs the audit.
+        for _ in 0..duration_s / 50 {
+            let connection = network.add_peer(6, Dripping, None, true, false);
+            network.run_for(50).events.push(Event::Disconnected(connection));
+        }
+        assert_eq!(network.get_status().coverage.audit_count, 0);
+        assert_eq!(finish_audit(&mut network), is_mark_expected, "{duration_s} s");
+    }
+}
+
+#[test]
+fn audit_marks_no_epoch_by_holders_that_have_begun_to_leave() {
+    for flag in [0, TEMPORARY_PEER_FLAG] {
+        let mut network = create_incomplete_audit();
+        (1..6).for_each(|slice| _ = add_advertised_peer(&mut network, 100 + slice, slice));
+        set_capabilities(&mut network.events, TEMPORARY_PEERS_CAPABILITY | flag);
+        assert_eq!(finish_audit(network.run_for(1)), flag == 0, "flag {flag}");
+    }
+}
+
+#[test]
+fn drain_accepts_no_sample_of_an_audit_from_before_its_start() {
+    let mut network = create_incomplete_audit();
+    network.protocol.start_drain(Vec::new());
+    assert!(!network.add_holders(7..9, Honest).run_for(100).protocol.get_drain_status().is_drained);
+    assert!(network.inventory.saved_epochs.is_empty());
+}
+
+#[test]
+fn audit_counts_no_holder_that_was_banned_after_its_sample() {
+    for is_banned in [false, true] {
+        let mut network = Network::new(1, create_inventory(0..0));
+        network.add_holders(0..6, Honest).protocol.request_audit(Some(0));
+        assert_eq!(network.run_for(3).get_status().coverage.audit_count, 0);
+        let (liars, result) = (vec![ConnectionId(1)], Ok(Default::default()));
+        let outcome = Outcome::Certificate(CertificateOutcome::Recovered { interval: 0, liars, result });
+        network.events.extend(is_banned.then_some(Event::Outcome(outcome)));
+        let status = network.run_for(10).get_status();
+        assert_eq!(status.peering.banned_peer_count, is_banned.into());
+        assert_eq!(status.coverage.live_slice_count, Some(6 - u32::from(is_banned)));
+        assert_eq!(network.inventory.saved_epochs.is_empty(), is_banned);
+    }
+}

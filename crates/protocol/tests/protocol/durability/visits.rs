@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use cistern_code::certificates::{HeightMask, IntervalSummary};
 use cistern_protocol::*;
 
 use super::network::Behavior::*;
@@ -129,4 +130,24 @@ fn audit_keeps_its_visit_to_the_only_raw_holder() {
         add_listeners(&mut network, 1..150, Honest).run_for(20);
         assert_eq!(network.inventory.raw_heights, create_set(0..BLOCKS_PER_EPOCH), "{raw_index}");
     }
+}
+
+#[test]
+fn search_for_certificate_shards_does_not_keep_an_audit_from_dialing() {
+    let inventory = Inventory { slice_epochs: create_set(0..200), ..Inventory::default() };
+    let mut network = Network::with_config(200, inventory, |config| {
+        (config.coding.min_saved_slices, config.peering.max_outbound_count) = (100, 72)
+    });
+    network.answers_pings = true;
+    let summary = IntervalSummary {
+        raw_heights: HeightMask::from_iter([1]),
+        excess_bytes: 1 << 20,
+        ..Default::default()
+    };
+    network
+        .events
+        .push(Event::Outcome(Outcome::Certificate(CertificateOutcome::Changed(vec![(0, summary)]))));
+    add_listeners(network.add_holders(0..1, Honest), 1..200, Honest).protocol.request_audit(Some(0));
+    while network.run_for(1).get_status().coverage.audit_count == 0 {}
+    assert_eq!(network.get_status().coverage.coverage_alarm, None);
 }

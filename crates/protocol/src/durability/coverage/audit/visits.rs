@@ -7,6 +7,7 @@ use super::{
     Audit, Candidate, FINAL_TIMEOUT_COUNT, MAX_BUSY_COUNT, MIN_SAMPLE_TIMEOUT, QUIET_TIME, SampleState,
     get_size_limit,
 };
+use crate::durability::challenge::is_current;
 use crate::durability::coverage::policy::get_checked_holder_count;
 use crate::durability::coverage::schedule::AuditKind;
 use crate::fetch::Peer;
@@ -149,17 +150,23 @@ impl Audit {
         &self.visits.claims
     }
 
-    /// Moves each candidate that has reconnected to its new connection. It keeps its sample and its refusals.
-    pub(super) fn reconnect_candidates(&mut self, peering: &Peering, fetcher: &Fetcher) {
-        let peers = fetcher.peers.iter().filter(|(_, peer)| super::is_dialable(peering, peer));
+    /// Records which candidates still declare their slice, and moves each that has reconnected to its new connection. It
+    /// keeps its sample and its refusals.
+    pub(super) fn update_candidates(&mut self, node: &NodeState, peering: &Peering, fetcher: &Fetcher) {
+        let peers = fetcher.peers.iter().filter(|(_, peer)| self.keys.contains(&peer.info.key));
         let peers = BTreeMap::from_iter(peers.map(|(connection, peer)| (peer.info.key, (connection, peer))));
-        for candidate in self.candidates.iter_mut().filter(|candidate| candidate.attempt.is_none()) {
-            if let Some(&(connection, peer)) = peers.get(&candidate.key)
-                && peer.has_durable_slice(self.epoch)
-                && (peer.announcement.slice, peer.info.address.ip())
-                    == (candidate.holder.slice, candidate.holder.ip)
+        for candidate in &mut self.candidates {
+            let Some(&(connection, peer)) = peers.get(&candidate.key) else { continue };
+            if !is_current(peer, &candidate.holder) {
+                candidate.seen_at = None;
+            } else if peer.has_durable_slice(self.epoch)
+                && super::is_dialable(peering, peer)
+                && peer.info.address.ip() == candidate.holder.ip
             {
-                candidate.connection = connection;
+                candidate.seen_at = Some(node.get_time());
+                if candidate.attempt.is_none() {
+                    candidate.connection = connection;
+                }
             }
         }
     }
