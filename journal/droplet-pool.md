@@ -48,14 +48,14 @@ The cost is an elimination for each pooled epoch, about 2.7 s of one core at the
 ## As built
 
 An epoch is pooled when a [division](crowd-division.md) would start, the node holds its manifest, it fits in memory, and holders with capability
-bit 15 could complete it. The pool ends for good when the solver runs, the epoch misses its deadline on progress, the manifest is refuted, or the
-headers reject a droplet that the manifest has verified. The epoch then continues as any other, so no output depends on a manifest.
+bit 15 could complete it. The pool ends for good when the solver runs, the epoch misses its deadline on progress, the manifest is refuted, the
+division ends beside a holder that the pool cannot use, or the headers reject a droplet that the manifest has verified. The epoch then continues as any other, so no output depends on a manifest.
 
 | A response | From its holder | Forwarded |
 | --- | --- | --- |
 | contradicts the hashes that come with it | Banned | Banned |
-| differs from the validators' manifest | Banned, or dropped if it has copied that epoch under manifest keys | Dropped, since its own manifest may be a false one of the keys |
-| differs from the keys' manifest | Left out of the pool, and banned if the rebuilt epoch confirms the manifest. A drop would let a false manifest cut the node off from every honest holder. | Dropped |
+| differs from the validators' manifest | Left out of the pool | Dropped, since its own manifest may be a false one of the keys |
+| differs from the keys' manifest | Left out of the pool. A drop would let a false manifest cut the node off from every honest holder. | Dropped |
 | matches the manifest, and the headers reject it | As any false droplet | Not blamed. The rebuilt epoch is compared with the manifest, which disables a false key. |
 
 A forwarded droplet has its own request, so release 0.2.0 never receives one, and it never counts as a sample of what its sender stores.
@@ -64,4 +64,13 @@ A forwarded droplet has its own request, so release 0.2.0 never receives one, an
 
 A review by another model traced two bans of honest holders. A decoder keeps its manifest after the store has replaced a false one of the keys, and a
 recorded mismatch outlived the manifest that caused it. A holder whose hashes differ from the manifest now only leaves the pool. A droplet that contradicts
-its own hashes still earns a ban. Neither sequence has a test yet, and the review's other two findings are [suspected](../docs/known-issues.md#suspected).
+its own hashes still earns a ban. `stalls/pool.rs` tests that.
+
+The review's other two findings were real too:
+
+- **A joiner forwarded an unverified copy.** It recorded which sender's droplet the manifest had verified, but the decoder could retain an earlier, different
+  copy from that sender. The response then contradicted its own hashes, which earns a ban. That needs no false manifest. A `ProvenDroplet` can now be
+  constructed only from a payload that has its listed hash, which costs one more hash for each forwarded droplet.
+- **A slow pool asked no holder of 0.2.0,** since any verified droplet kept it alive. Beside such a holder it now ends with the division, whose
+  deficit already bounds slow partners to about a minute. Asking those holders within the pool was rejected by argument: any liar could then put unverified
+  droplets into every elimination.

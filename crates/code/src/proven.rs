@@ -9,22 +9,36 @@ use crate::{Buffer, BufferPool, DROPLET_HASHES_BYTES, DropletId, ManifestError};
 /// A droplet that has the hash which its sender has listed for it. The list is not verified yet.
 #[derive(Clone, Copy, Debug)]
 pub struct ProvenDroplet<'a> {
-    /// The droplet.
-    pub payload: &'a [u8],
-    /// The result of [`hash_droplets`](crate::hash_droplets) for its slice.
-    pub droplet_hashes: &'a [u8; DROPLET_HASHES_BYTES],
+    payload: &'a [u8],
+    droplet_hashes: &'a [u8; DROPLET_HASHES_BYTES],
 }
 
 impl<'a> ProvenDroplet<'a> {
+    /// Returns `None` unless `droplet_hashes` lists the hash of `payload` for `droplet`.
+    pub fn new(
+        droplet: DropletId,
+        payload: &'a [u8],
+        droplet_hashes: &'a [u8; DROPLET_HASHES_BYTES],
+    ) -> Option<Self> {
+        let expected = droplet_hashes.as_chunks().0.get(droplet.slot as usize);
+        (expected == Some(blake3::hash(payload).as_bytes())).then_some(Self { payload, droplet_hashes })
+    }
+
     /// Splits a response. A failure proves a lie, since it depends on no manifest.
     pub fn parse(droplet: DropletId, response: &'a [u8]) -> Result<Self, ManifestError> {
-        let proven =
-            response.split_last_chunk().map(|(payload, droplet_hashes)| Self { payload, droplet_hashes });
-        let has_listed_hash = |proven: &Self| {
-            let expected = proven.droplet_hashes.as_chunks().0.get(droplet.slot as usize);
-            expected == Some(blake3::hash(proven.payload).as_bytes())
-        };
-        proven.filter(has_listed_hash).ok_or(ManifestError::FalseDroplet { droplet })
+        (response.split_last_chunk())
+            .and_then(|(payload, droplet_hashes)| Self::new(droplet, payload, droplet_hashes))
+            .ok_or(ManifestError::FalseDroplet { droplet })
+    }
+
+    /// The droplet.
+    pub fn get_payload(&self) -> &'a [u8] {
+        self.payload
+    }
+
+    /// The result of [`hash_droplets`](crate::hash_droplets) for its slice.
+    pub fn get_droplet_hashes(&self) -> &'a [u8; DROPLET_HASHES_BYTES] {
+        self.droplet_hashes
     }
 
     /// Returns the wire form, in a buffer from `pool`.

@@ -15,7 +15,7 @@ use super::manifests::{ManifestFault, load_manifest};
 pub(super) struct DropletProofs {
     manifest: Option<VerifiedManifest>,
     droplet_hashes: FxHashMap<SliceId, [u8; DROPLET_HASHES_BYTES]>,
-    /// The droplets that matched, each with its sender. The decoder may also retain unverified copies.
+    /// The droplets that matched, each with its sender. The decoder may also retain unverified copies, even from that sender.
     sources: FxHashSet<(DropletId, ConnectionId)>,
 }
 
@@ -35,12 +35,12 @@ impl DropletProofs {
             Some(manifest) => manifest,
             empty => empty.insert(load_manifest(context, epoch).map_err(describe_fault)?),
         };
-        if manifest.verify_slice(droplet.slice, proven.droplet_hashes).is_err() {
+        if manifest.verify_slice(droplet.slice, proven.get_droplet_hashes()).is_err() {
             return Err(JobError::Mismatch { copy: CopyId { epoch, slice: droplet.slice }, slot: None });
         }
-        self.droplet_hashes.insert(droplet.slice, *proven.droplet_hashes);
+        self.droplet_hashes.insert(droplet.slice, *proven.get_droplet_hashes());
         self.sources.insert((droplet, source));
-        Ok(proven.payload)
+        Ok(proven.get_payload())
     }
 
     /// Returns `droplet` with its proof, if `decoder` retains a verified copy.
@@ -51,7 +51,7 @@ impl DropletProofs {
     ) -> Option<ProvenDroplet<'a>> {
         let is_verified = |source| self.sources.contains(&(droplet, ConnectionId(source)));
         let payload = decoder.find_retained_payload(droplet, is_verified)?;
-        Some(ProvenDroplet { payload, droplet_hashes: self.droplet_hashes.get(&droplet.slice)? })
+        ProvenDroplet::new(droplet, payload, self.droplet_hashes.get(&droplet.slice)?)
     }
 }
 
@@ -64,11 +64,7 @@ pub(super) fn read_proven_droplet(
     let hashes = context.store.read_attachment(epoch)?;
     let payload = context.store.read_droplet(epoch, droplet, &context.pool)?;
     // The slice may have been replaced between the two reads, and a response that contradicts itself earns a ban.
-    let response = hashes.zip(payload).and_then(|(hashes, payload)| {
-        Some(
-            ProvenDroplet { payload: &payload, droplet_hashes: hashes[..].try_into().ok()? }
-                .encode(&context.pool),
-        )
-    });
-    Ok(response.filter(|response| ProvenDroplet::parse(droplet, response).is_ok()))
+    Ok(hashes.zip(payload).and_then(|(hashes, payload)| {
+        Some(ProvenDroplet::new(droplet, &payload, hashes[..].try_into().ok()?)?.encode(&context.pool))
+    }))
 }

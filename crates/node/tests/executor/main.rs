@@ -12,6 +12,7 @@ mod harness;
 mod import;
 mod output;
 mod pieces;
+mod pool;
 mod restoration;
 mod resume;
 mod schedule;

@@ -174,7 +174,8 @@ impl Rebuild {
 }
 
 impl EpochFetch {
-    /// Starts the pool if `is_crowded`, and ends it when the solver takes over or the epoch stalls.
+    /// Starts the pool if `is_crowded`, and ends it when the solver takes over, the epoch stalls, or a slow crowd keeps the
+    /// node from other holders.
     pub(super) fn review_pool(
         &mut self,
         node: &NodeState,
@@ -196,7 +197,8 @@ impl EpochFetch {
                 // Each would take its holder's turn for a droplet that cannot be forwarded.
                 self.cancel_unstarted_requests(fetcher, actions, |_| true);
             }
-            Phase::Active if is_possible => {}
+            // A division lasts only while the crowd keeps up with the rate that the node had without it.
+            Phase::Active if is_possible && (is_crowded || !self.has_unpooled_holder(node, fetcher)) => {}
             _ => self.end_pool(fetcher, actions),
         }
     }
@@ -207,6 +209,15 @@ impl EpochFetch {
         if self.pool.phase == Phase::Ended {
             self.cancel_unstarted_requests(fetcher, actions, |attempt| attempt.transfer != Transfer::Plain);
         }
+    }
+
+    /// Whether a holder that may be honest gets no request while the pool lasts.
+    fn has_unpooled_holder(&self, node: &NodeState, fetcher: &Fetcher) -> bool {
+        let has_key_manifest = node.local.get_inventory().key_manifest_epochs.contains(&self.epoch);
+        self.offers.iter_claims().any(|(connection, _)| {
+            fetcher.peers.get(connection).is_some_and(|peer| !peer.has_pool_capability)
+                || has_key_manifest && self.pool.excluded.contains(&connection)
+        })
     }
 
     /// Whether the epoch fits in memory, and the holders that prove their droplets could complete it.

@@ -29,13 +29,23 @@ pub struct Network {
     /// The received bytes of each response that drips.
     drips: BTreeMap<(ConnectionId, RequestId), u64>,
     next_ids: [u64; 2],
+    /// Those of the peers that connect next.
+    pub capabilities: u64,
 }
 
 impl Network {
     pub fn new(config: Config, stored: StoredState) -> Self {
         let node = Protocol::new(get_clocks(Duration::ZERO), config, stored);
         let (elapsed, connections, events, drips) = Default::default();
-        Self { node, elapsed, connections, events, drips, next_ids: [1, FIRST_LIAR_ID] }
+        Self {
+            node,
+            elapsed,
+            connections,
+            events,
+            drips,
+            next_ids: [1, FIRST_LIAR_ID],
+            capabilities: peers::TEMPORARY_PEERS_CAPABILITY,
+        }
     }
 
     /// Each honest peer has its own address, and all liars have the same.
@@ -54,7 +64,9 @@ impl Network {
         let (connection, mut key) = (ConnectionId(id), PeerKey([7; 32]));
         key.0[..8].copy_from_slice(&id.to_le_bytes());
         let address = SocketAddr::from(([127, 1, if is_liar { 0 } else { id as u8 }, 1], 1000 + id as u16));
-        let Some(Event::Received { message, .. }) = list_handshake_events(false).pop() else {
+        let mut events = list_handshake_events(false);
+        set_capabilities(&mut events, self.capabilities);
+        let Some(Event::Received { message, .. }) = events.pop() else {
             panic!("the handshake ends with a message")
         };
         self.schedule_event(Duration::ZERO, Event::Connected { connection, key, address, is_outbound });

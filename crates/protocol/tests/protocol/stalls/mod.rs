@@ -2,6 +2,7 @@
 
 mod harness;
 mod needs;
+mod pool;
 mod reads;
 mod rebuild;
 mod slice_copy;
