@@ -31,7 +31,12 @@ The volunteers of a new network had no holder and no signed root, so each fetche
 for 300 volunteers at 70 GB, beside 49 TB of slices. The archive's signer now signs the roots of the archived range first, which is safe for the
 reason that archived slices are: the archive stays until `verify --archive` has proven the bundles saved. `ArchivedShard` names the slice id,
 because the id in an announcement can be out of date. The archive encodes a whole bundle for each response. A cache would need 27 MB for each interval at
-which some volunteer is, and was not built. Archived intervals are not audited: under 64 holders would make each volunteer restore them raw.
+which some volunteer is, and was not built.
+
+Under 64 holders would make each volunteer restore an archived interval raw, so those were not audited at first. That also exempted them after the archive had
+stopped for good. They are now audited once the node has joined, and too few holders are excused only while a peer that claims to be an archive sends a random
+certificate of the interval. The claim alone would be a veto. During an outage of the archive, volunteers therefore copy raw certificates from any other holder,
+until a proof prunes them again.
 
 With a tenth of the nodes of `scenarios/archive.toml` as processes on 3 cores, no events, and 67 signatures a block, all 30 volunteers ended with
 one shard of each interval in two runs, and moved at most 1.08 times what they kept. They verified only the unsealed interval and the checkpoints.
@@ -39,6 +44,8 @@ one shard of each interval in two runs, and moved at most 1.08 times what they k
 ## What failed
 
 - The copy first waited only for a reliable archive. A crowd keeps it busy, so 6 of 30 volunteers fetched whole bundles once they had their slices.
+- It then waited for any peer that claimed to be one, however long that refused. The wait now lasts 10 minutes from the end of the slice copy, and 10 s more
+  for each copied shard.
 - The first version gave a shard its index only at the prune. That replaced a shard which peers had counted, and a test of the store
   caught it. The index now applies from the first encoding, and changes only if the slice id has changed since.
 - Setting up 300 nodes by encoding each one's shard did not finish: every call computes all 1,024. One pass now yields any number.

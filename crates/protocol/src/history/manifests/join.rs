@@ -47,7 +47,7 @@ const MAX_DISCARDED_SHARE: f64 = 0.02;
 /// An archive serves its clients in turns, so its offers count for this much longer.
 const ARCHIVE_GRACE_TIME: Duration = Duration::from_secs(120);
 /// Before it rebuilds archived epochs, a node waits this long for the archive, and then as long as that would take.
-const ARCHIVE_OUTAGE_TIME: Duration = Duration::from_mins(10);
+pub(crate) const ARCHIVE_OUTAGE_TIME: Duration = Duration::from_mins(10);
 /// The delay after an audit that has not found history saved. It doubles up to the periodic audits' interval.
 const MIN_AUDIT_DELAY: Duration = Duration::from_secs(60);
 

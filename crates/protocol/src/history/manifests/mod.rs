@@ -19,7 +19,7 @@ use rangemap::RangeSet;
 use self::checks::ManifestChecker;
 pub(crate) use self::checks::describe_key_alarm;
 use self::gossip::SignatureGossip;
-pub(crate) use self::join::{JoinCause, SliceJoin};
+pub(crate) use self::join::{ARCHIVE_OUTAGE_TIME, JoinCause, SliceJoin};
 use self::statements::StatementSync;
 pub(crate) use self::statements::list_unfetched_indices;
 use self::verification::HistoryVerifier;

@@ -11,7 +11,7 @@ use cistern_protocol::*;
 
 use crate::common::*;
 
-const EPOCH_COUNT: u64 = 300;
+pub const EPOCH_COUNT: u64 = 300;
 pub const MIN_SAVED_SLICES: u8 = 110;
 /// Longer than a fetch of shards, and shorter than the time for which a delivery waits.
 pub const RUN_TIME: Duration = Duration::from_secs(20);
@@ -66,6 +66,8 @@ pub struct ScriptedPeer {
     pub capabilities: u64,
     /// Whether its hello lacks `TEMPORARY_PEERS_CAPABILITY`.
     pub is_previous_release: bool,
+    /// Whether it claims to be an archive of all epochs.
+    pub is_archive: bool,
     pub load: Load,
     pub tip: Option<Tip>,
     /// A response with shards takes this long, of which the first bytes arrive at once.
@@ -169,7 +171,7 @@ impl Harness {
         events.push_back(Event::SeedsResolved(vec![get_address(1000)].into()));
         for (index, peer) in (1..).zip(&peers) {
             let announcement = Announcement {
-                slice: u32::from(index) - 1,
+                slice: if peer.is_archive { ARCHIVE_SLICE } else { u32::from(index) - 1 },
                 slice_epochs: inventory.slice_epochs.clone(),
                 certificate_weight: peer.get_summary().compute_weight(0).into(),
                 clock_unix_ms: 1,

@@ -1,6 +1,7 @@
 //! When certificates are pruned, recovered and waited for.
 
 mod adoption;
+mod archived;
 mod catch_up;
 mod delivery;
 pub mod harness;

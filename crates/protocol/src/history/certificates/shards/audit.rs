@@ -60,8 +60,8 @@ impl ShardAudit {
 
     fn draw_intervals(&mut self, node: &NodeState, fetcher: &mut Fetcher, count: usize) {
         let local = &node.local;
-        // The holders of an archived bundle may still be too few, and the archive keeps it.
-        let archived_intervals = list_epoch_intervals(node, &node.list_archived_epochs());
+        // A joiner keeps its archive busy, and would take the refusals for an outage.
+        let archived_intervals = list_epoch_intervals(node, &node.join_archived_epochs);
         let candidates = (0..get_interval(local.get_next_height())).filter(|interval| {
             !archived_intervals.contains(interval)
                 && !local.certificates.get_summary(*interval).get_pruned_heights().is_empty()

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::time::Duration;
 
 use cistern_code::certificates::{ShardIndices, get_interval};
 use cistern_code::statement::Topic;
@@ -14,7 +15,7 @@ use rangemap::RangeSet;
 
 use super::backoff::Backoff;
 use crate::fetch::{Need, Peer, Priority, Requester};
-use crate::history::manifests::list_unfetched_indices;
+use crate::history::manifests::{ARCHIVE_OUTAGE_TIME, list_unfetched_indices};
 use crate::ranges::subtract_ranges;
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
@@ -27,6 +28,8 @@ use crate::wire::message::Request;
 const MAX_ACTIVE_COUNT: usize = 16;
 /// One copy in this many is decoded. Header sync verifies twice as many signatures, at the checkpoints.
 const COPIES_PER_SAMPLE: u64 = 512;
+/// Each copy extends the wait for a busy archive by this much, to at most `ARCHIVE_OUTAGE_TIME` from then.
+const ARCHIVE_WAIT_PER_COPY: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
 pub(crate) struct ShardCopier {
@@ -42,6 +45,8 @@ pub(crate) struct ShardCopier {
     /// Those for which a holder has sent the node's index of another bundle.
     disputed_intervals: RangeSet<u64>,
     copy_count: u64,
+    /// The end of the wait for a busy archive, which starts once the slice is copied.
+    archive_deadline: Option<Duration>,
     /// The next sample so far, after its rank: whether it is disputed, and a random number.
     candidate: Option<(bool, u64, u64)>,
     sampled_intervals: RangeSet<u64>,
@@ -81,6 +86,9 @@ impl ShardCopier {
             return false;
         }
         self.requested_intervals.remove(interval..interval + 1);
+        let now = node.get_time();
+        self.archive_deadline = (self.archive_deadline)
+            .map(|deadline| (deadline.max(now) + ARCHIVE_WAIT_PER_COPY).min(now + ARCHIVE_OUTAGE_TIME));
         self.sample_copy(interval, fetcher.rng.random());
         true
     }
@@ -126,6 +134,7 @@ impl ShardCopier {
             }
             false => RangeSet::new(),
         };
+        self.archive_deadline.take_if(|_| is_copying_slice || missing_intervals.is_empty());
         // Until then the store may have another slice id.
         let is_id_stored = node.is_provisional() || !node.local.get_inventory().slice_epochs.is_empty();
         if missing_intervals.is_empty() || !is_id_stored {
@@ -153,10 +162,13 @@ impl ShardCopier {
             }
             offers.push((connection, intervals));
         }
-        // A crowd keeps an archive busy, which is no reason to download whole bundles from it.
-        let archived_intervals = list_epoch_intervals(node, &node.list_archived_epochs());
-        for (_, intervals) in &archive_offers {
-            self.deferred_intervals.extend(intervals.intersection(&archived_intervals));
+        // A crowd keeps an archive busy, which is no reason to download whole bundles from it. Any peer can claim to be
+        // one, so only copies prolong that wait.
+        if node.get_time() < *self.archive_deadline.get_or_insert(node.get_time() + ARCHIVE_OUTAGE_TIME) {
+            let archived_intervals = list_epoch_intervals(node, &node.list_archived_epochs());
+            for (_, intervals) in &archive_offers {
+                self.deferred_intervals.extend(intervals.intersection(&archived_intervals));
+            }
         }
         // An archive encodes the whole bundle for each shard, so a reliable holder goes first.
         archive_offers.iter_mut().for_each(|offer| offer.1 = subtract_ranges(&offer.1, &expected_intervals));

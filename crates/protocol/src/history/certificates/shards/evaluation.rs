@@ -4,7 +4,7 @@ use cistern_code::certificates::{BundleRoot, HeightMask, get_interval_heights};
 use rand::RngExt;
 
 use super::fetch::ShardFetch;
-use super::{Purpose, Shards};
+use super::{Purpose, Shards, is_archived};
 use crate::history::certificates::{create_need, draw_peers};
 use crate::peers::Peering;
 use crate::state::fetcher::Fetcher;
@@ -160,7 +160,11 @@ fn find_unsupported_heights(
     fetcher: &Fetcher,
     fetch: &ShardFetch,
 ) -> HeightMask {
-    fetch.responses.find_unsupported_heights(node, peering, fetcher, fetch.interval, get_held_roots(fetch))
+    let (interval, responses) = (fetch.interval, &fetch.responses);
+    let heights = responses.find_unsupported_heights(node, peering, fetcher, interval, get_held_roots(fetch));
+    // The holders of an archived bundle may still be too few, while the archive shows that it keeps the bundle.
+    let is_kept = fetch.is_sampled() && is_archived(node, interval) && responses.has_archive_of(heights);
+    if is_kept { HeightMask::default() } else { heights }
 }
 
 fn get_held_roots(fetch: &ShardFetch) -> &[BundleRoot] {

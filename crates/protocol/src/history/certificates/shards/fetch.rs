@@ -75,6 +75,11 @@ impl ShardFetch {
         }
     }
 
+    /// Whether each responder must send a random certificate for its raw heights to count.
+    pub(super) fn is_sampled(&self) -> bool {
+        matches!(self.request, Request::CertificateShards { sample_offset: Some(_), .. })
+    }
+
     pub(super) fn add_report(
         &mut self,
         node: &NodeState,

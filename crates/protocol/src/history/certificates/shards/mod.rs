@@ -24,7 +24,7 @@ use rangemap::RangeSet;
 
 use self::audit::ShardAudit;
 use self::cache::RecoveryCache;
-use self::copy::ShardCopier;
+use self::copy::{ShardCopier, list_epoch_intervals};
 use self::fetch::{DIAL_TIME, ShardFetch};
 use self::offers::Offers;
 use self::proof::{check_dialability, prepare_proof};
@@ -415,8 +415,9 @@ impl Shards {
     ) {
         check_dialability(node, peering, fetcher);
         // Only a sample from within the archive can be verified.
-        let archived_heights = self.archived_heights.get(&interval).filter(|_| purpose == Purpose::Archive);
-        let sample_offset = archived_heights
+        let is_sampled =
+            purpose == Purpose::Archive || purpose == Purpose::Audit && is_archived(node, interval);
+        let sample_offset = (is_sampled.then(|| self.get_needed_heights(node, purpose, interval)))
             .and_then(|heights| heights.find_next_height(fetcher.rng.random::<u8>().into()))
             .map(|offset| offset as u8);
         self.fetches.push(ShardFetch::start(node, actions, interval, purpose, sample_offset));
@@ -426,6 +427,11 @@ impl Shards {
 
 fn get_memory_bytes(node: &NodeState) -> u64 {
     BASE_SHARD_BYTES + node.config.read_budget_bytes
+}
+
+/// Whether the manifest keys have signed the blocks of `interval` as archived, and the node has not found them saved.
+fn is_archived(node: &NodeState, interval: u64) -> bool {
+    list_epoch_intervals(node, &node.list_archived_epochs()).contains(&interval)
 }
 
 /// Only a complete interval has shards, and without its headers a bundle can be neither verified nor refuted.

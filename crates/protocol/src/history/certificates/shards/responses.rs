@@ -95,6 +95,7 @@ impl ShardGroup {
 struct Responder {
     raw_heights: HeightMask,
     is_admitted: bool,
+    claims_archive: bool,
 }
 
 #[derive(Debug)]
@@ -126,9 +127,11 @@ impl Responses {
         }
         let is_admitted = previous
             .map_or_else(|| self.quota.admit_peer(info.address.ip()), |responder| responder.is_admitted);
-        self.responders.insert(source, Responder { raw_heights: report.raw_heights, is_admitted });
-        let is_counted =
-            is_admitted && fetcher.peers.get(source).is_some_and(|peer| is_permanent(peering, peer));
+        let peer = fetcher.peers.get(source);
+        let claims_archive = peer.is_some_and(|peer| !peer.announcement.archived_epochs.is_empty());
+        self.responders
+            .insert(source, Responder { raw_heights: report.raw_heights, is_admitted, claims_archive });
+        let is_counted = is_admitted && peer.is_some_and(|peer| is_permanent(peering, peer));
         let mut shards = Vec::from_iter(report.shards);
         let is_progress = is_admitted && previous.is_none() && !shards.is_empty();
         shards.sort_by_key(|(_, shard)| !shard.heights.overlaps(needed_heights));
@@ -163,6 +166,12 @@ impl Responses {
     /// The peers whose raw heights `is_listed` accepts.
     pub(super) fn list_raw_holders(&self, is_listed: impl Fn(HeightMask) -> bool) -> BTreeSet<ConnectionId> {
         self.responders.iter().filter(|entry| is_listed(entry.1.raw_heights)).map(|entry| *entry.0).collect()
+    }
+
+    /// Whether a peer that claims to be an archive holds all of `heights` raw.
+    pub(super) fn has_archive_of(&self, heights: HeightMask) -> bool {
+        (self.responders.values())
+            .any(|responder| responder.claims_archive && (heights - responder.raw_heights).is_empty())
     }
 
     /// Lists the groups with 64 holders by their number of heights, and then of holders. Only decoding shows which are valid.
