@@ -249,6 +249,9 @@ blocks on tmpfs, in a development build on four cores of a loaded machine, one r
 A POST still writes each byte to the page cache twice, and its verification starts only when its body has arrived. That is the price of a slow client
 that holds neither memory nor the one thread that stores blocks.
 
+The overlap takes 6 MiB, which the memory limit at first did not reserve. It now comes out of a decode budget that keeps 128 MiB, and a smaller node does not overlap.
+A disk error of an overlapped write was also lost if the client then failed, and is now reported.
+
 ## Not tried
 
 - Run to completion, in which each of two threads reads, decrypts and decodes its own droplets. It would save the hand-over

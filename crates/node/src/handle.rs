@@ -135,6 +135,8 @@ pub struct NodeHandle {
     pub(crate) role: Role,
     pub(crate) read_cache: Option<Arc<ReadCache>>,
     pub(crate) memory_limit_bytes: u64,
+    /// See [`cistern_protocol::memory::has_submit_reserve`].
+    pub(crate) has_submit_reserve: bool,
     pub(crate) read_limits: Arc<ReadLimits>,
     /// Whether any status since the start was ready. The node has then caught up on a replaced or outdated disk.
     pub(crate) has_been_ready: Arc<AtomicBool>,

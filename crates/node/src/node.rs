@@ -162,6 +162,7 @@ fn create_components(mut config: NodeConfig, hooks: NodeHooks) -> Result<Compone
     let (command_sender, commands) = mpsc::unbounded_channel();
     let handle = NodeHandle {
         commands: command_sender,
+        has_submit_reserve: cistern_protocol::memory::has_submit_reserve(config.get_decode_budget_bytes()),
         genesis: config.genesis,
         listen_address,
         data_directory: config.data_directory,

@@ -32,6 +32,10 @@ const RESIDENT_BODY_COUNT: u64 = 4;
 /// A read of the API holds one body and a stream two. The budgets cover each up to [`API_BODY_BYTES`].
 const API_BODY_COUNT: u64 = 3;
 const API_BODY_BYTES: u64 = 4 << 20;
+/// A submission overlaps its steps with a second group of bodies and two large upload buffers.
+const SUBMIT_RESERVE_BYTES: u64 = 6 << 20;
+/// That reserve is taken only from a decode budget that keeps this much.
+const MIN_DECODE_BYTES_BESIDE_SUBMIT: u64 = 128 << 20;
 /// An edge of a `PeelGraph`, in both directions and with the spare capacity of its vectors.
 const EDGE_BYTES: u64 = 10;
 /// The least decode budget, in symbols.
@@ -105,6 +109,8 @@ impl SocketBufferLimits {
 pub struct MemoryBudget {
     /// Droplets and symbols, those requested included.
     pub decode_bytes: u64,
+    /// What a submission may take to overlap its steps. See [`has_submit_reserve`].
+    pub submit_bytes: u64,
     /// What historic reads have even during a rebuild.
     pub read_bytes: u64,
     /// Payloads in transit.
@@ -137,8 +143,12 @@ impl MemoryBudget {
         let rebuild_bytes = remaining_bytes - socket_bytes - headroom_bytes;
         let decode_bytes =
             rebuild_bytes - compute_graph_bytes(rebuild_bytes, connection_count, &genesis.coding);
+        let submit_bytes =
+            decode_bytes.saturating_sub(MIN_DECODE_BYTES_BESIDE_SUBMIT - 1).min(SUBMIT_RESERVE_BYTES);
+        let decode_bytes = decode_bytes - submit_bytes;
         Self {
             decode_bytes,
+            submit_bytes,
             read_bytes,
             payload_limits: PayloadLimits {
                 requested_bytes: decode_bytes + read_bytes + body_bytes,
@@ -148,10 +158,15 @@ impl MemoryBudget {
                 headroom_bytes,
                 ..SocketBufferLimits::new(socket_bytes, connection_count)
             },
-            pool_bytes: decode_bytes + reserved_bytes + rounding_bytes + socket_bytes / 2,
+            pool_bytes: decode_bytes + submit_bytes + reserved_bytes + rounding_bytes + socket_bytes / 2,
             connection_count: connection_count as usize,
         }
     }
+}
+
+/// Whether the [`MemoryBudget`] that has `decode_bytes` also reserves the memory with which a submission overlaps its steps.
+pub fn has_submit_reserve(decode_bytes: u64) -> bool {
+    decode_bytes >= MIN_DECODE_BYTES_BESIDE_SUBMIT
 }
 
 /// Returns the most unverified droplets that a solver may use, beyond which its decoder starts again. A plan has up

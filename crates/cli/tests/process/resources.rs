@@ -1,6 +1,8 @@
 //! A running node whose host runs out of disk space or descriptors, or loses a file.
 
 use std::fs;
+use std::io::Write;
+use std::net::Shutdown;
 use std::net::TcpStream;
 use std::process::Command;
 
@@ -107,4 +109,25 @@ fn post_that_the_disk_refuses_is_reported_as_a_local_error() {
         node.get_status()["local_error"].as_str().map(str::to_owned)
     });
     assert!(cause.starts_with("cannot buffer the request body"), "{cause}");
+}
+
+#[test]
+fn disk_error_of_an_incomplete_post_is_reported() {
+    let workspace = Workspace::new(20);
+    // The first limit fails a write that the upload awaits, and the second a write that overlaps the next read.
+    for (file_bytes, sent_bytes) in [(1 << 15, 1 << 18), (1 << 19, 3 << 19)] {
+        let node =
+            RunningNode::start(workspace.create_node_command(&format!("node --data-dir {file_bytes}")));
+        node.set_soft_limit(Resource::Fsize, Some(file_bytes));
+        // The fault is reported for 5 s after each request.
+        let cause = wait_until(|| {
+            let mut stream = TcpStream::connect(node.api_address).unwrap();
+            let head = "POST /v1/blocks HTTP/1.1\r\nHost: localhost\r\nContent-Length: 10000000\r\n\r\n";
+            stream.write_all(&[head.as_bytes(), &vec![0; sent_bytes]].concat()).unwrap();
+            stream.shutdown(Shutdown::Write).unwrap();
+            _ = std::io::copy(&mut stream, &mut std::io::sink());
+            node.get_status()["local_error"].as_str().map(str::to_owned)
+        });
+        assert!(cause.starts_with("cannot buffer the request body"), "{cause}");
+    }
 }

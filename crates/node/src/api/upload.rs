@@ -29,7 +29,8 @@ const BODY_READ_TIMEOUT: Duration = Duration::from_secs(10);
 const CHECKSUM_ALGORITHM: CrcAlgorithm = CrcAlgorithm::Crc32Iscsi;
 /// Each write to a file takes two thread switches.
 const WRITE_BYTES: usize = 128 << 10;
-/// One upload at a time makes larger writes, and receives its next buffer during each.
+/// One upload at a time makes larger writes, and receives its next buffer during each, if the memory limit has a
+/// reserve for that.
 const LARGE_WRITE_BYTES: usize = 1 << 20;
 /// While the space is full and another body waits, one whose client has lagged by this much is refused. See
 /// [`BodySpace::compute_client_lag`].
@@ -123,9 +124,9 @@ impl BodyLimit {
 impl BodyReceiver {
     pub(super) fn new(node: NodeHandle, max_body_bytes: u64) -> Self {
         Self {
-            node,
             space: Arc::new(BodySpace::new(max_body_bytes.saturating_mul(2))),
-            large_buffer: Semaphore::new(1),
+            large_buffer: Semaphore::new(node.has_submit_reserve.into()),
+            node,
         }
     }
 
@@ -145,13 +146,19 @@ impl BodyReceiver {
             Err(error) => error,
         };
         // Most clients read no response until they have sent the whole body.
-        while !reader.read_buffer(BUFFER_BYTES).await?.is_empty() {}
+        let discard_result = reader.discard_remainder().await;
+        let cause = self.report_buffer_fault(&error, reader.byte_count);
+        discard_result.and(Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, cause)))
+    }
+
+    /// Returns the description of `error`.
+    fn report_buffer_fault(&self, error: &io::Error, request_bytes: u64) -> String {
         let cause = format!("cannot buffer the request body in the data directory: {error}");
         // Contention for the budget is no fault of this host.
         if error.kind() != io::ErrorKind::Other {
-            self.node.report_fault(LocalError(cause.clone()), reader.byte_count);
+            self.node.report_fault(LocalError(cause.clone()), request_bytes);
         }
-        Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, cause))
+        cause
     }
 
     /// Reserves space for the bytes that have arrived, and never for those that the client only announces. The outer
@@ -176,8 +183,17 @@ impl BodyReceiver {
                     .map(|body| body.wait_for_preemption(MIN_HOLD_TIME.saturating_sub(client_lag))),
             );
             let buffer = tokio::select! {
-                buffer = reader.read_buffer(if has_space { write_bytes } else { BUFFER_BYTES }) => buffer?,
+                buffer = reader.read_buffer(if has_space { write_bytes } else { BUFFER_BYTES }) => buffer,
                 Some(()) = preemption => return create_refusal(),
+            };
+            let buffer = match buffer {
+                Ok(buffer) => buffer,
+                Err(client_error) => {
+                    if let Err(error) = last_write.await {
+                        self.report_buffer_fault(&error, reader.byte_count);
+                    }
+                    return Err(client_error);
+                }
             };
             client_lag = self.space.compute_client_lag(client_lag + start_time.elapsed(), buffer.len());
             if buffer.is_empty() {
@@ -237,6 +253,11 @@ struct BodyReader<'a> {
 }
 
 impl BodyReader<'_> {
+    async fn discard_remainder(&mut self) -> Result<(), ApiError> {
+        while !self.read_buffer(BUFFER_BYTES).await?.is_empty() {}
+        Ok(())
+    }
+
     /// Returns fewer than `min_bytes` only at the end of the body. Only a filled buffer, or `WRITE_BYTES` of
     /// it, counts as activity.
     async fn read_buffer(&mut self, min_bytes: usize) -> Result<Vec<u8>, ApiError> {

@@ -35,6 +35,8 @@ pub struct FaultyFileSystem {
     pub sync_lock: RwLock<()>,
     /// Runs before a certificate file is opened.
     pub open_hook: OnceLock<Box<dyn Fn() + Send + Sync>>,
+    /// Runs before each probe of the device, such as the one that follows the sync of a submission.
+    pub probe_hook: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
 impl FileSystem for FaultyFileSystem {
@@ -50,6 +52,11 @@ impl FileSystem for FaultyFileSystem {
             return Err(io::ErrorKind::StorageFull.into());
         }
         OsFileSystem::default().open_file(path, mode)
+    }
+
+    fn check_device(&self) -> io::Result<()> {
+        self.probe_hook.get().into_iter().for_each(|hook| hook());
+        Ok(())
     }
 
     fn sync_directory(&self, path: &Path) -> io::Result<()> {

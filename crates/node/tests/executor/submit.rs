@@ -1,9 +1,10 @@
 //! What a submission stores, and where it tells the ledger to continue.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use cistern_ledger::ChainParameters;
 use cistern_ledger::reference::ChainBuilder;
+use cistern_ledger::{ChainParameters, VerifiedBody};
 use cistern_node::SubmitError;
 use cistern_protocol::{BlockOrigin, Job};
 use cistern_store::Store;
@@ -115,4 +116,17 @@ fn groups_before_a_false_body_are_stored_and_a_failed_write_precedes_its_error()
         let body = harness.store.read_body(height, &harness.pool).unwrap().unwrap();
         assert!(body[..] == vec![height as u8; BODY_BYTES], "height {height}");
     }
+}
+
+#[test]
+fn body_that_is_stored_after_the_sync_is_not_acknowledged() {
+    let chain = Chain::new();
+    let mut harness = Harness::with_headers(&chain);
+    let (store, record) = (Arc::downgrade(&harness.store), &chain.records[10]);
+    let body = VerifiedBody::verify(&*chain.genesis.ledger, &record.header, record.body.clone()).unwrap();
+    let store_body = move || store.upgrade().into_iter().for_each(|store| store.write_body(&body).unwrap());
+    assert!(harness.file_system.probe_hook.set(Box::new(store_body)).is_ok());
+    assert_eq!(harness.submit_blocks(chain.encode_stream(0..10)), Ok(10));
+    assert_eq!(harness.store.get_raw_heights(), RangeSet::from_iter(Some(0..11)));
+    assert_eq!(harness.submit_blocks(chain.encode_stream(0..10)), Ok(11));
 }

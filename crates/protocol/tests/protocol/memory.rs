@@ -82,3 +82,16 @@ fn stalled_consumers_take_the_memory_of_the_lookahead() {
     }
     assert_eq!(node.closed_epochs, [1]);
 }
+
+#[test]
+fn submission_overlaps_its_steps_only_within_a_reserve() {
+    let builder = cistern_ledger::reference::ChainBuilder::new(&Default::default()).unwrap();
+    let budgets = Vec::from_iter(
+        (64..2048).map(|limit_mib| memory::MemoryBudget::new(limit_mib << 20, builder.get_genesis())),
+    );
+    assert!(budgets.is_sorted_by_key(|budget| memory::has_submit_reserve(budget.decode_bytes)));
+    assert_eq!((budgets[0].submit_bytes, budgets[960].submit_bytes), (0, 6 << 20));
+    for budget in budgets.iter().filter(|budget| memory::has_submit_reserve(budget.decode_bytes)) {
+        assert_eq!(budget.submit_bytes, 6 << 20, "{budget:?}");
+    }
+}

@@ -4,15 +4,13 @@ use std::sync::mpsc;
 
 use cistern_ledger::VerifiedBody;
 use cistern_protocol::LocalError;
+use cistern_protocol::memory::has_submit_reserve;
 use cistern_store::{Store, StoreError};
 
-use super::{MAX_RETAINED_BYTES, SubmitError};
+use super::SubmitError;
 use crate::executor::block_error::BlockError;
 use crate::executor::context::Context;
 use crate::worker::Worker;
-
-/// A second group stays in memory only if it takes at most one part in this many of the decode budget.
-const BUDGET_DIVISOR: u64 = 32;
 
 pub(super) struct BodyWriter<'a> {
     context: &'a Context,
@@ -41,7 +39,7 @@ impl BodyWriter<'_> {
     ) -> Result<(), SubmitError> {
         self.finish_writes()?;
         let write_all = move |store: &Store| bodies.into_iter().try_for_each(|body| store.write_body(&body));
-        if !may_defer || MAX_RETAINED_BYTES > self.context.options.decode_budget_bytes / BUDGET_DIVISOR {
+        if !may_defer || !has_submit_reserve(self.context.options.decode_budget_bytes) {
             return Ok(write_all(&self.context.store).map_err(BlockError::from)?);
         }
         let (store, (sender, receiver)) = (self.context.store.clone(), mpsc::channel());
