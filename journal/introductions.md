@@ -66,7 +66,7 @@ An introducer may name any address, so:
 
 - A node acts only on an introduction that it requested from a peer that it drew. A dialable node never dials for one.
 - The address must be in an allowed scope, and in none narrower than the introducer's. The key must be the introduced one.
-- A node makes one attempt, with a 5 s connect timeout, for each public subnet or local address in 10 minutes. In all it makes
+- A node makes one attempt, with a 5 s connect timeout, for each public subnet, or local address and port, in 10 minutes. In all it makes
   128 that fail, and then one in 10 s; a joiner's standing requests have only the next bound. It may reconnect at once to a peer with which it was copying a slice.
 - The delay of an introducer's next request doubles with every second one that gives no peer, up to 512 s. An introducer gets no
   ordinary request while four of its peers are connected. An offer is not delayed while history fills the uplinks of over a third of

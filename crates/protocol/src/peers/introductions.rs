@@ -42,13 +42,23 @@ pub(super) const CLIENT_TIMEOUT: Duration = Duration::from_secs(15);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A connection that opens later than this after an introduction is not its result.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(30);
-/// The least time between two attempts at one [`ClientGroup`].
+/// The least time between two attempts at one [`Target`].
 const TARGET_INTERVAL: Duration = Duration::from_secs(600);
 /// The attempts that a node makes, and the pairings that one connection starts, at full speed.
 const ATTEMPT_BURST_COUNT: usize = 128;
 const PAIRING_BURST_COUNT: usize = 8;
 /// Both budgets gain a token each second, so past the burst an operation takes this many seconds.
 const TOKENS_PER_OPERATION: usize = 10;
+
+/// A public subnet with port 0, or a local host with its port, since one host of a site may run many nodes.
+type Target = (ClientGroup, u16);
+
+fn get_target(address: SocketAddr) -> Target {
+    match ClientGroup::from_ip(address.ip()) {
+        group @ ClientGroup::Subnet(_) => (group, 0),
+        group @ ClientGroup::Host(_) => (group, address.port()),
+    }
+}
 
 #[derive(Debug)]
 struct Attempt {
@@ -62,7 +72,7 @@ struct Attempt {
 
 #[derive(Debug)]
 pub(super) struct Introductions {
-    attempts: BTreeMap<ClientGroup, Attempt>,
+    attempts: BTreeMap<Target, Attempt>,
     budget: TokenBucket,
     pub next_round_at: Duration,
     /// Whether an offer was matched since the last round.
@@ -88,9 +98,15 @@ impl Introductions {
         key: PeerKey,
         address: SocketAddr,
     ) -> Option<ConnectionId> {
-        let attempt = self.attempts.get_mut(&ClientGroup::from_ip(address.ip()))?;
+        let (_, attempt) = self.find_attempt(key, address)?;
         let is_current = now < attempt.started_at + ATTEMPT_TIMEOUT;
-        attempt.introducer.take_if(|_| is_current && attempt.key == key)
+        attempt.introducer.take_if(|_| is_current)
+    }
+
+    /// Ignores the port of `address`, which is ephemeral if the peer has dialed.
+    fn find_attempt(&mut self, key: PeerKey, address: SocketAddr) -> Option<(&Target, &mut Attempt)> {
+        let group = ClientGroup::from_ip(address.ip());
+        self.attempts.range_mut((group, 0)..=(group, u16::MAX)).find(|(_, attempt)| attempt.key == key)
     }
 
     pub(super) fn count_pending_attempts(&self, now: Duration) -> usize {
@@ -110,8 +126,11 @@ impl Introductions {
 
     /// Allows another attempt at a peer that has exchanged data, since it is no third party.
     pub(super) fn handle_closed(&mut self, connection: &Connection) {
-        if connection.info.is_introduced && connection.useful_sequence > 0 {
-            self.attempts.remove(&ClientGroup::from_ip(connection.info.address.ip()));
+        if connection.info.is_introduced
+            && connection.useful_sequence > 0
+            && let Some((&target, _)) = self.find_attempt(connection.info.key, connection.info.address)
+        {
+            self.attempts.remove(&target);
         }
     }
 }
@@ -374,8 +393,8 @@ impl Peering {
     /// Notes that the introduced peer on `id` has joined. It has consented, so its attempt was none at a third party.
     pub(super) fn record_introduced_peer(&mut self, now: Duration, id: ConnectionId) {
         let Some(connection) = self.connections.get_mut(id) else { return };
-        let attempt = self.introductions.attempts.get(&ClientGroup::from_ip(connection.info.address.ip()));
-        let side = attempt.and_then(|attempt| attempt.side);
+        let attempt = self.introductions.find_attempt(connection.info.key, connection.info.address);
+        let side = attempt.and_then(|(_, attempt)| attempt.side);
         if side == Some(Side::Holder) {
             connection.client_until = now + CLIENT_TIMEOUT;
         }
@@ -399,7 +418,7 @@ impl Peering {
         let address = canonicalize_address(address);
         let introducer_scope =
             self.connections.get(id).and_then(|peer| Scope::from_ip(peer.info.address.ip()));
-        let target = ClientGroup::from_ip(address.ip());
+        let target = get_target(address);
         if !self.book.is_allowed(address)
             || Scope::from_ip(address.ip()) < introducer_scope
             || key == self.key

@@ -126,6 +126,19 @@ fn third_party_subnet_gets_one_attempt_in_ten_minutes() {
 }
 
 #[test]
+fn each_port_of_a_local_host_gets_one_attempt_in_ten_minutes() {
+    let create_local_address = |host, port| SocketAddr::from(([10, 0, 0, host], port));
+    let mut network = Network::default();
+    for host in 1..=11 {
+        let seeds = vec![create_local_address(1, 7000)];
+        network.add_custom_node(create_local_address(host, 7000), seeds, &[], |_| {});
+    }
+    network.nodes[10].accepts_inbound = false;
+    let mut addresses = (7000..7003).cycle().map(|port| create_local_address(200, port));
+    assert_eq!(flood_last_node(&mut network, 600, || addresses.next().unwrap()), 3);
+}
+
+#[test]
 fn flood_is_limited_for_each_introducer_and_for_the_node() {
     let mut addresses = (1000..60_000).cycle().map(create_address);
     let attempt_count = flood_last_node(&mut create_network(1, 1), 600, || addresses.next().unwrap());
