@@ -4,7 +4,8 @@ Usage of each script: `python3 NAME.py BINARY_DIRECTORY`. The last output line s
 The exit code is 0 if the product behaves correctly, 1 if it does not, and 2 if the set-up failed.
 
 Requires Linux, root or unprivileged user namespaces, `unshare`, `mount`, `ip`, and the Python packages `blake3` and
-`cryptography`. All files are created in a temporary directory under TMPDIR.
+`cryptography`. All files are created in a temporary directory under TMPDIR. After a failure, the logs are copied to
+the absolute path in CISTERN_LOG_DIRECTORY, if that is set.
 """
 
 import contextlib
@@ -42,6 +43,8 @@ SCRIPT_TIMEOUT_S = 145
 LONG_SCRIPT_TIMEOUT_S = 235
 OLD_BINARIES_VARIABLE = "CISTERN_OLD_BINARIES"
 ISOLATION_VARIABLE = "CISTERN_REGRESSION_ISOLATED"
+LOG_DIRECTORY_VARIABLE = "CISTERN_LOG_DIRECTORY"
+LOG_COPY_TIMEOUT_S = 5
 RESULT_FILE_NAME = "result.json"
 SCHEDULE_KEY = "certificates."
 ERROR_EXIT_CODES = (1, 2, 3)
@@ -66,7 +69,11 @@ class Verdict:
 def run_check(check: Callable[[], Verdict]) -> NoReturn:
     """Runs `check` in private network, mount and PID namespaces, prints the result and exits."""
     if os.environ.get(ISOLATION_VARIABLE) and os.getpid() == 1:
-        Path(RESULT_FILE_NAME).write_text(json.dumps(_evaluate_check(check)))
+        work_directory = Path.cwd()
+        exit_code, message = _evaluate_check(check)
+        (work_directory / RESULT_FILE_NAME).write_text(json.dumps((exit_code, message)))
+        if exit_code:
+            _save_logs(work_directory)
         sys.stdout.flush()
         # When PID 1 exits, the kernel kills the other processes of its namespace, which are all its descendants.
         os._exit(0)
@@ -96,11 +103,32 @@ def _execute_in_namespaces() -> tuple[int, str]:
         finally:
             process.kill()
             process.wait()
+        if exit_code is None:
+            _save_logs(Path(work_directory))
         require_condition(exit_code is not None, f"the script exceeded its timeout of {SCRIPT_TIMEOUT_S} s")
         result_path = Path(work_directory, RESULT_FILE_NAME)
         require_condition(result_path.exists(), f"unshare exited with code {exit_code} and no result")
         result_code, message = json.loads(result_path.read_text())
         return result_code, message
+
+
+def _save_logs(work_directory: Path) -> None:
+    """Copies the logs under `work_directory`. A thread does so, because a script may have left a hung mount there."""
+    log_directory = os.environ.get(LOG_DIRECTORY_VARIABLE)
+    if not log_directory:
+        return
+
+    def copy_logs() -> None:
+        for pattern in ("*.log", "tmpfs/*.log", "testnet/**/*.log", "tmpfs/testnet/**/*.log"):
+            for path in work_directory.glob(pattern):
+                target_path = Path(log_directory, Path(sys.argv[0]).stem, path.relative_to(work_directory))
+                target_path.parent.mkdir(parents=True, exist_ok=True)
+                with contextlib.suppress(OSError):
+                    shutil.copyfile(path, target_path)
+
+    thread = threading.Thread(target=copy_logs, daemon=True)
+    thread.start()
+    thread.join(LOG_COPY_TIMEOUT_S)
 
 
 def _evaluate_check(check: Callable[[], Verdict]) -> tuple[int, str]:
