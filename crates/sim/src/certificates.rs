@@ -1,6 +1,5 @@
 //! Jobs on optional certificates. No simulated node codes them, so every shard is forged.
 
-use cistern_code::certificates::get_interval;
 use cistern_protocol::{
     CertificateJob, CertificateOutcome, CertificateResponse, IntervalReport, JobError, Request,
 };
@@ -40,10 +39,9 @@ pub fn execute_certificate_job(
             let liars = shard_sets.into_iter().flat_map(|shard_set| shard_set.sources).collect();
             CertificateOutcome::Recovered { interval, liars, result: Ok(Default::default()) }
         }
-        CertificateJob::FindHandovers(heights) => CertificateOutcome::Handovers {
-            interval: get_interval(heights.start),
-            heights: Default::default(),
-        },
+        CertificateJob::FindHandovers(heights) => {
+            CertificateOutcome::Handovers { checked_heights: heights, heights: Default::default() }
+        }
         CertificateJob::RecordInherited { .. } => unreachable!("simulated chains have a schedule"),
         CertificateJob::Cache { .. } | CertificateJob::Evict(_) => unreachable!("no bundle is valid"),
     }

@@ -72,14 +72,14 @@ impl Executor {
 }
 
 impl Context {
-    fn report_handovers(&self, heights: Range<u64>) {
-        let interval = get_interval(heights.start);
+    fn report_handovers(&self, checked_heights: Range<u64>) {
+        let end_height = checked_heights.end.min(self.get_intact_next_height());
         // The delivery of a block whose header is unreadable reports that fault.
-        let headers = self.store.read_headers(heights.start..heights.end.min(self.get_intact_next_height()));
+        let headers = self.store.read_headers(checked_heights.start..end_height);
         let handovers =
             headers.iter().flatten().filter(|header| self.genesis.ledger.get_handover(header).is_some());
         let heights = handovers.map(|header| header.height).collect();
-        self.report_outcome(Outcome::Certificate(CertificateOutcome::Handovers { interval, heights }));
+        self.report_outcome(Outcome::Certificate(CertificateOutcome::Handovers { checked_heights, heights }));
     }
 
     /// Returns the first of `heights` that is not delivered until its lost certificate is restored. A schedule decides

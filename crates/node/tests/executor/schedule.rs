@@ -12,13 +12,14 @@ fn handovers_are_listed_on_request() {
     let chain = Chain::generate_rotating();
     let mut harness = Harness::with_headers(&chain);
     let outcome = harness.run_job(Job::Certificate(CertificateJob::FindHandovers(256..512)));
-    let Outcome::Certificate(CertificateOutcome::Handovers { interval: 1, heights }) = outcome else {
+    let Outcome::Certificate(CertificateOutcome::Handovers { checked_heights, heights }) = outcome else {
         panic!("unexpected {outcome:?}");
     };
     let headers = chain.get_records(256..512).iter().map(|record| &record.header);
     let handovers = headers.filter(|header| chain.genesis.ledger.get_handover(header).is_some());
     assert_eq!(heights, handovers.map(|header| header.height).collect());
     assert!(!heights.is_empty());
+    assert_eq!(checked_heights, 256..512);
 }
 
 fn list_certified_heights(harness: &Harness) -> Vec<u64> {

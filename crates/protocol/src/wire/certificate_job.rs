@@ -152,8 +152,8 @@ pub enum CertificateOutcome {
     Inherited { next_height: u64, may_have_had_seed: bool },
     /// A submission had this many certificates outside the schedule. It arrives unasked.
     Unscheduled { certificate_count: u64 },
-    /// The handovers whose headers are readable.
-    Handovers { interval: u64, heights: HeightMask },
+    /// The handovers among `checked_heights` whose headers are readable.
+    Handovers { checked_heights: Range<u64>, heights: HeightMask },
     /// The variant of the response is that of the request.
     Verified { source: ConnectionId, request: Request, result: Result<CertificateResponse, JobError> },
     /// It omits what the store cannot read.

@@ -47,14 +47,23 @@ impl fmt::Display for CertificateWait {
     }
 }
 
+/// The handovers of one interval. Their certificates are part of the header chain, so no summary lists them.
+#[derive(Debug, Default)]
+struct HandoverLookup {
+    requested_end_height: u64,
+    /// The heights whose lookup has ended.
+    checked_heights: HeightMask,
+    handover_heights: HeightMask,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Deliveries {
     /// The heights that streams are about to need.
     pub(super) needed_heights: RangeSet<u64>,
     /// Without a schedule, these blocks are delivered as the node got them.
     pub(super) first_hand_heights: RangeSet<u64>,
-    /// The handovers of each awaited interval, and the height below which they were looked up.
-    pub(super) handovers: BTreeMap<u64, (HeightMask, u64)>,
+    /// By awaited interval.
+    handovers: BTreeMap<u64, HandoverLookup>,
     /// Since when the next block of each stream has waited with no awaited certificate arriving.
     waits: BTreeMap<u64, Duration>,
 }
@@ -63,6 +72,20 @@ impl Deliveries {
     pub(super) fn needs_any_height(&self, interval: u64, heights: HeightMask) -> bool {
         get_interval_heights(interval)
             .any(|height| heights.contains(height) && self.needed_heights.contains(&height))
+    }
+
+    pub(super) fn add_handovers(&mut self, checked_heights: Range<u64>, handover_heights: HeightMask) {
+        if let Some(lookup) = self.handovers.get_mut(&get_interval(checked_heights.start)) {
+            lookup.checked_heights = lookup.checked_heights | checked_heights.collect();
+            lookup.handover_heights = lookup.handover_heights | handover_heights;
+        }
+    }
+
+    /// Whether the header chain may yet supply the certificate of `height`.
+    fn is_lookup_pending(&self, node: &NodeState, height: u64) -> bool {
+        let lookup = self.handovers.get(&get_interval(height));
+        height < node.local.get_next_height()
+            && lookup.is_none_or(|lookup| !lookup.checked_heights.contains(height))
     }
 
     /// Restarts the timeout of each stream that waits in an interval which `is_restarted` accepts.
@@ -116,13 +139,12 @@ impl Certificates {
             .map_or(READ_AHEAD_INTERVAL_COUNT, |count| count.clamp(1, READ_AHEAD_INTERVAL_COUNT))
     }
 
-    /// The certificate of a handover is part of the header chain, so no summary lists it.
     fn request_handovers(&mut self, actions: &mut Actions, last_height: u64) {
         let interval = get_interval(last_height);
-        let entry = self.deliveries.handovers.entry(interval);
-        let (_, end_height) = entry.or_insert((HeightMask::default(), get_interval_heights(interval).start));
-        if *end_height <= last_height {
-            let heights = std::mem::replace(end_height, last_height + 1)..last_height + 1;
+        let lookup = self.deliveries.handovers.entry(interval).or_default();
+        let heights = lookup.requested_end_height.max(get_interval_heights(interval).start)..last_height + 1;
+        if !heights.is_empty() {
+            lookup.requested_end_height = heights.end;
             run_job(actions, CertificateJob::FindHandovers(heights));
         }
     }
@@ -148,8 +170,12 @@ impl Certificates {
         heights: &Range<u64>,
     ) -> impl DoubleEndedIterator<Item = u64> + use<'a> {
         let Range { start: checkpoint, end } = get_interval_heights(interval);
-        let handover_heights =
-            self.deliveries.handovers.get(&interval).map(|entry| entry.0).unwrap_or_default();
+        let handover_heights = self
+            .deliveries
+            .handovers
+            .get(&interval)
+            .map(|lookup| lookup.handover_heights)
+            .unwrap_or_default();
         let present_heights = self.get_deliverable_heights(node, interval) | handover_heights;
         (heights.start.max(checkpoint + 1)..heights.end.min(end)).filter(move |&height| {
             !present_heights.contains(height) && self.requires_certificate(node, height)
@@ -190,11 +216,12 @@ impl Certificates {
                 || self.sync.has_potential_source(node, fetcher, height)
                 || has_unknown_peer(peering, fetcher)
         };
+        let has_timed_out =
+            now >= started_at + DELIVERY_TIMEOUT && !self.shards.is_read_pending(node, get_interval(height));
         Err(CertificateWait {
             heights: height..last_height + 1,
-            is_stalled: now >= started_at + DELIVERY_TIMEOUT
-                && !self.shards.is_read_pending(node, get_interval(height))
-                || !has_potential_source(),
+            is_stalled: !self.deliveries.is_lookup_pending(node, height)
+                && (has_timed_out || !has_potential_source()),
             is_undeclared: node.config.certificate_schedule.is_none() && !is_held(node, height),
         })
     }

@@ -153,8 +153,8 @@ impl Certificates {
                 }
             }
             CertificateOutcome::LossChanged { has_lost } => node.local.certificates.has_lost = has_lost,
-            CertificateOutcome::Handovers { interval, heights } => {
-                self.deliveries.handovers.entry(interval).and_modify(|entry| entry.0 = entry.0 | heights);
+            CertificateOutcome::Handovers { checked_heights, heights } => {
+                self.deliveries.add_handovers(checked_heights, heights);
             }
             CertificateOutcome::MissingChanged { first_height } => {
                 node.local.certificates.first_missing_height = first_height;

@@ -191,6 +191,19 @@ fn certificate_of_a_handover_is_found_in_the_header_chain() {
 }
 
 #[test]
+fn block_is_not_unavailable_before_the_lookup_of_its_handover_has_ended() {
+    for is_handover in [true, false] {
+        let mut harness = start_node(create_config(), &[]);
+        harness.handover_heights = HeightMask::from_iter(is_handover.then_some(READ_HEIGHT));
+        harness.delayed_lookups = Some(Vec::new());
+        assert!(!harness.open_read(StreamId(1), READ_HEIGHT).run_for(70 * SECOND).is_unavailable);
+        harness.events.extend(harness.delayed_lookups.take().unwrap());
+        harness.run_for(8 * SECOND);
+        assert_eq!((harness.has_delivered, harness.is_unavailable), (is_handover, !is_handover));
+    }
+}
+
+#[test]
 fn earlier_wait_in_the_same_interval_does_not_shorten_the_timeout() {
     let mut harness = start_node(create_config(), &[list_claimants(1, Busy)]);
     // A stream whose first delivery never ends keeps the interval in use.

@@ -112,6 +112,8 @@ pub struct Harness {
     /// Responses of `Behavior::Honest` peers take this long.
     pub honest_latency: Duration,
     pub handover_heights: HeightMask,
+    /// If set, it collects the outcomes of `FindHandovers` jobs instead of `events`.
+    pub delayed_lookups: Option<Vec<Event>>,
     pub description: IntervalDescription,
     /// Whether a `Recover` job gets an outcome.
     pub finishes_recoveries: bool,
@@ -203,6 +205,7 @@ impl Harness {
             transfers: Vec::new(),
             honest_latency: Duration::ZERO,
             handover_heights: HeightMask::default(),
+            delayed_lookups: None,
             description: IntervalDescription {
                 bundle_bytes: 255 * CERTIFICATE_BYTES,
                 held_roots: Vec::new(),
@@ -431,9 +434,17 @@ impl Harness {
                 let description = self.description.clone();
                 return Some(create_outcome(CertificateOutcome::Described { interval, description }));
             }
-            Action::Run(Job::Certificate(CertificateJob::FindHandovers(heights))) => {
-                let heights = heights.filter(|&height| self.handover_heights.contains(height)).collect();
-                return Some(create_outcome(CertificateOutcome::Handovers { interval: 0, heights }));
+            Action::Run(Job::Certificate(CertificateJob::FindHandovers(checked_heights))) => {
+                let heights = checked_heights
+                    .clone()
+                    .filter(|&height| self.handover_heights.contains(height))
+                    .collect();
+                let outcome = create_outcome(CertificateOutcome::Handovers { checked_heights, heights });
+                if let Some(outcomes) = &mut self.delayed_lookups {
+                    outcomes.push(outcome);
+                    return None;
+                }
+                return Some(outcome);
             }
             Action::Run(Job::Deliver { stream, certified_heights, .. }) => {
                 (self.has_delivered, self.has_delivered_certificate) =
