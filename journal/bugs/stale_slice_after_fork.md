@@ -84,6 +84,8 @@ break that argument failed:
 | File times | Both branches were built at the same time. |
 | The padding of the symbols | It bounds a droplet's last nonzero byte, which is equal for blocks of equal size. |
 | A pin as the sign of a fork | A genesis file may have one without any fork, and every node would withhold at once. |
+| Serve the slice, and test one sparse droplet through peers, as a joiner tests its copies | It would find the slice, but only after serving it, and finds no shard. Every directory of 0.1.0 would pay up to 8 droplets for each of its slices of 12. Not built. |
+| Check the systematic shards | They are 1 in 16, and one holds a whole certificate for sure only if its bundle has about 128. Not built. The audit of an interval already restores the certificates of a shard that too few peers share. |
 
 The bytes reach no output and count toward no deletion: a peer checks each symbol and certificate against the headers, and each sample against
 its raw epoch. The node is one of the 40% that may lie, for one epoch. A manifest or the raw epoch replaces the slice.

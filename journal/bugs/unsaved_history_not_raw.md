@@ -59,6 +59,11 @@ The unchanged script passes: all 130 nodes held the epoch raw, and the newcomer 
 4 s apart, none rebuilt anything. What remains of the cost is intended: a network that stays at 86 to 264 nodes keeps all history on every node, as it does
 with posted blocks.
 
+The first version counted droplets within the subnet caps, so a network in one site, which can never save, never rebuilt. The slices of the address
+book now count too.
+
+A node whose census finds too few droplets looks again only at its periodic audit. The importer that completes them starts later, and so finds them.
+
 False claims can restart the delay only by raising the highest count so far, so at most until they would save the epoch. From there, audits that keep
 verifying too few holders make it unsaved. Peers' repair droplets do not count as a sign that it was once saved, although they do for repairs: 0.2.0 mints
 them for unsaved history, and one liar could else veto the rebuild.

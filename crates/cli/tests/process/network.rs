@@ -53,14 +53,15 @@ pub(crate) fn import_slices(workspace: &Workspace, block_count: u64, slice_count
     });
 }
 
-/// Starts the holders of `slices` on one IP address. Without `seed`, the first one is the seed.
+/// Starts the holders of `slices` on one IP address, with their history coded. Without `seed`, the first one is the seed.
 fn start_holders(
     workspace: &Workspace,
     slices: Range<u32>,
     mut seed: Option<SocketAddr>,
 ) -> Vec<RunningNode> {
     let start_holder = |slice| {
-        let mut command = workspace.create_node_command(&format!("node --data-dir holder-{slice}"));
+        let mut command =
+            workspace.create_node_command(&format!("node --data-dir holder-{slice} --raw-imports false"));
         command.args(seed.map(|seed| format!("--peer={seed}")));
         let holder = RunningNode::start(command);
         seed.get_or_insert(holder.listen_address);

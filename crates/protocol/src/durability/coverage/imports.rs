@@ -13,7 +13,9 @@ use super::repair::STALL_TIMEOUT;
 use super::schedule::draw_early_time;
 use crate::durability::overlaps::select_epochs;
 use crate::history::rebuild::Rebuild;
+use crate::peers::Peering;
 use crate::ranges::subtract_ranges;
+use crate::saved_rule::Tally;
 use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
@@ -24,7 +26,7 @@ const SETTLE_BACKOFF_COUNT: u8 = 1;
 
 #[derive(Debug, Default)]
 pub(crate) struct ImportRetention {
-    /// The most slices that audits have found claimed, and from when on a further audit may show that none is added.
+    /// The highest sum of the claimed slices with and without the caps, and from when on an audit may show that it stays.
     /// It only rises, so false claims can restart the delay only until they would save the epochs.
     peak: Option<(u32, Duration)>,
     /// The unsaved epochs that have enough droplets, once the claims have settled.
@@ -40,6 +42,7 @@ impl ImportRetention {
     pub(super) fn record_audit(
         &mut self,
         node: &NodeState,
+        peering: &Peering,
         fetcher: &mut Fetcher,
         tallies: &Tallies,
         once_saved_epochs: &RangeSet<u64>,
@@ -49,13 +52,15 @@ impl ImportRetention {
         if !inventory.has_imported || !node.config.coverage.keeps_imports_raw {
             return None;
         }
-        let symbol_count = u32::from(node.config.coding.symbol_count);
-        let epochs =
-            select_epochs(tallies, |tally| tally.claimed_count * SLICE_DROPLET_COUNT >= symbol_count);
+        let coding = &node.config.coding;
+        // Holders beyond the subnet caps save nothing, but a rebuild can use them.
+        let uncapped_count = peering.count_live_slices().min(coding.min_saved_slices);
+        let count_droplets = |tally: &Tally| tally.claimed_count.max(uncapped_count) * SLICE_DROPLET_COUNT;
+        let epochs = select_epochs(tallies, |tally| count_droplets(tally) >= coding.symbol_count.into());
         let epochs = &(&epochs & &node.proofs.unsaved_epochs) & &inventory.slice_epochs;
         let epochs = exclude_protected_epochs(node, &subtract_ranges(&epochs, once_saved_epochs));
         let was_settled = !std::mem::take(&mut self.queue).is_empty();
-        let claimed_count = tallies.get(&epochs.first()?.start)?.claimed_count;
+        let claimed_count = tallies.get(&epochs.first()?.start)?.claimed_count + uncapped_count;
         self.peak.take_if(|(peak_count, _)| claimed_count > *peak_count && !was_settled);
         let (_, settles_at) = *(self.peak)
             .get_or_insert_with(|| (claimed_count, draw_early_time(node, fetcher, SETTLE_BACKOFF_COUNT)));

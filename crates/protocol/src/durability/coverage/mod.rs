@@ -436,9 +436,14 @@ impl Coverage {
             is_limited_by_subnet_cap(node, peering, fetcher, epoch, audit.get_visited_claims().clone());
         // Peers' repair droplets do not count here, since liars and release 0.2.0 mint them for unsaved history too.
         let once_saved_epochs = self.repairer.list_once_saved_epochs(node, 0);
-        if let Some(census_at) =
-            self.imports.record_audit(node, fetcher, &result.tallies, &once_saved_epochs, audit.started_at)
-        {
+        if let Some(census_at) = self.imports.record_audit(
+            node,
+            peering,
+            fetcher,
+            &result.tallies,
+            &once_saved_epochs,
+            audit.started_at,
+        ) {
             self.schedule.repeat_census(census_at);
         }
         if kind == AuditKind::Sampling {

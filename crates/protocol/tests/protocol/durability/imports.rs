@@ -31,13 +31,28 @@ fn unsaved_import_is_stored_raw_and_pruned_on_a_proof() {
 }
 
 #[test]
+fn import_is_stored_raw_if_all_holders_share_a_subnet() {
+    let mut network = create_importer(|_| {}, |_| {});
+    for slice in 0..4 {
+        network.add_peer(slice.into(), Honest, Some([10, 0, 0, slice].into()), true, false);
+    }
+    assert_eq!(network.add_records(0..4).run_for(300).get_status().unsaved_epoch_count, EPOCH_COUNT);
+}
+
+#[test]
 fn importer_downloads_nothing_while_the_network_grows() {
-    let mut network = create_importer(|_| {}, |config| config.coding.min_saved_slices = 20);
-    for slice in 0..16 {
-        network.add_holders(slice..slice + 1, Honest).run_for(4);
+    // A census ends after 5 s without a new holder, and the next follows within 21 to 37 s.
+    let mut network = create_importer(
+        |_| {},
+        |config| (config.coding.min_saved_slices, config.coding.epoch_bytes) = (20, 16_000_000),
+    );
+    network.add_holders(0..1, Honest);
+    // The node would trim further peers, and has no address to dial them again.
+    for slice in 1..10 {
+        network.add_holders(slice..slice + 1, Honest).run_for(15);
     }
     assert_eq!(network.requests, []);
-    assert_eq!(network.run_for(60).get_status().unsaved_epoch_count, EPOCH_COUNT);
+    assert_eq!(network.run_for(300).get_status().unsaved_epoch_count, EPOCH_COUNT);
 }
 
 #[test]
