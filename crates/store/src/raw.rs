@@ -5,7 +5,7 @@
 //! raw/<epoch>.complete   empty; created once the log durably holds every body of the sealed epoch
 //! ```
 //!
-//! Opening scans only the logs without a marker, so its cost does not grow with the number of raw epochs.
+//! Opening scans only the logs without a marker or of an unexpected length, so its cost does not grow with the number of raw epochs.
 //!
 //! A frame from an earlier process may belong to another branch of a fork, if it has outlived its header. So the first
 //! read verifies it against the stored header, and one beyond the headers is not held until it has been verified.
@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use cistern_code::{Buffer, BufferPool};
+use cistern_code::{Buffer, BufferPool, EpochSummary};
 use cistern_ledger::VerifiedBody;
 use parking_lot::{Mutex, RwLock};
 use rangemap::RangeSet;
@@ -26,7 +26,7 @@ use crate::directory::Directory;
 use crate::error::{Damage, LostData, Result, StoreError, catch_damage};
 use crate::file_id::{FileId, FileKind};
 use crate::format::FormatError;
-use crate::frame_log::{FrameLog, LogScan};
+use crate::frame_log::{FrameLog, LogScan, compute_log_length};
 use crate::headers::HeaderStore;
 use crate::log_set::LogSet;
 
@@ -74,7 +74,7 @@ impl RawStore {
         for epoch in store.directory.list_indices(FileKind::RawLog) {
             // The marker of an epoch whose headers are lost is removed below: it may be sealed with other blocks.
             match store.headers.get_epoch(epoch) {
-                Ok(summary) if markers.remove(&epoch) => {
+                Ok(summary) if store.has_complete_length(&summary) && markers.remove(&epoch) => {
                     store.held_heights.write().insert(summary.get_heights())
                 }
                 _ => store.scan_log(epoch, damage)?,
@@ -89,6 +89,13 @@ impl RawStore {
             store.directory.sync_subdirectory(FileKind::RawMarker)?;
         }
         Ok(store)
+    }
+
+    /// Returns whether the first file of the epoch's log is as long as one frame for each body. It reads no file.
+    fn has_complete_length(&self, summary: &EpochSummary) -> bool {
+        let expected_length =
+            compute_log_length(summary.last_height + 1 - summary.first_height, summary.body_bytes);
+        self.directory.get_file_length(&FileId::new(FileKind::RawLog, summary.index)) == Some(expected_length)
     }
 
     pub fn get_held_heights(&self) -> RangeSet<u64> {

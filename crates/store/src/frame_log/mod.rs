@@ -27,7 +27,12 @@ use crate::error::{Result, StoreError, catch_damage};
 use crate::file::File;
 use crate::file_id::FileId;
 use crate::file_system::OpenMode;
-use crate::format::{FormatError, FrameHeader, Preamble};
+use crate::format::{FRAME_HEADER_BYTES, FormatError, FrameHeader, Preamble};
+
+/// Returns the length of a file with `frame_count` frames, whose payloads have `payload_bytes` in total.
+pub(crate) fn compute_log_length(frame_count: u64, payload_bytes: u64) -> u64 {
+    FIRST_FRAME_OFFSET + frame_count * FRAME_HEADER_BYTES as u64 + payload_bytes
+}
 
 #[derive(Default)]
 struct Writer {

@@ -358,6 +358,29 @@ fn tip_that_is_lost_with_the_blobs_and_the_end_of_the_log_is_reported_until_all_
 }
 
 #[test]
+fn open_reports_the_truncated_log_of_a_sealed_epoch_and_scans_no_whole_one() {
+    let chain = Chain::new(25, 10);
+    let get_frame_offset = |index| FIRST_FRAME_OFFSET + index * (FRAME_HEADER_BYTES + 100);
+    for (length, lost_heights) in
+        [(0, 0..10), (get_frame_offset(4), 4..10), (get_frame_offset(10) - 1, 9..10)]
+    {
+        let file_system = write_chain(&chain);
+        assert!(file_system.list_files().contains_key("raw/0000000000.complete"));
+        file_system.edit_file(RAW_LOG, |data| data.truncate(length));
+        for _ in 0..2 {
+            assert_eq!(
+                list_lost_heights(&chain.open_store(&file_system)),
+                Vec::from_iter(lost_heights.clone())
+            );
+        }
+    }
+    // A scan would find this damage.
+    let file_system = write_chain(&chain);
+    file_system.edit_file(RAW_LOG, |data| data[get_frame_offset(4)] ^= 1);
+    assert_eq!(chain.open_store(&file_system).get_raw_heights().get(&0), Some(&(0..25)));
+}
+
+#[test]
 fn damage_that_the_page_cache_hides_is_repaired_before_a_reboot() {
     let chain = Chain::new(25, 10);
     let frame_offset = FIRST_FRAME_OFFSET + 3 * (FRAME_HEADER_BYTES + 100);
