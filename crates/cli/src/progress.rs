@@ -21,8 +21,8 @@ pub(crate) struct Progress {
     pub(crate) remaining_bytes: Option<u64>,
     /// The size of the whole transfer, including what an earlier process did.
     pub(crate) total_bytes: u64,
-    /// The node's own estimate for a join. Without one, the time follows from `remaining_bytes`.
-    pub(crate) time_left_s: Option<u64>,
+    /// The plan of a join, which has the time left. Without one, that follows from `remaining_bytes`.
+    pub(crate) join_plan: Option<JoinPlan>,
     /// Text for the end of the line.
     pub(crate) detail: String,
 }
@@ -105,12 +105,12 @@ fn format_progress(progress: &Progress, bytes_per_s: u64) -> String {
         _ => format_bytes(progress.processed_bytes),
     }];
     parts.push(format!("{}/s", format_bytes(bytes_per_s)));
-    if let Some(remaining_bytes @ 1..) = progress.remaining_bytes
-        && bytes_per_s > 0
-    {
-        let time_left_s = progress.time_left_s.unwrap_or(remaining_bytes.div_ceil(bytes_per_s));
-        parts.push(format!("{} left", format_time_left(time_left_s)));
-    }
+    let time_left_s = match (&progress.join_plan, progress.remaining_bytes) {
+        (Some(plan), _) => plan.time_left_s,
+        (None, Some(remaining_bytes @ 1..)) if bytes_per_s > 0 => Some(remaining_bytes.div_ceil(bytes_per_s)),
+        (None, _) => None,
+    };
+    parts.extend(time_left_s.map(|time_left_s| format!("{} left", format_time_left(time_left_s))));
     parts.push(progress.detail.clone());
     parts.join(", ")
 }
@@ -153,7 +153,7 @@ mod tests {
             processed_bytes: 1_000_000,
             remaining_bytes,
             total_bytes: 4_000_000_000,
-            time_left_s: None,
+            join_plan: None,
             detail,
         }
     }
@@ -162,6 +162,25 @@ mod tests {
     fn line_has_fraction_rate_and_time_left() {
         let line = format_progress(&create_progress(Some(3_000_000_000)), 10_000_000);
         assert_eq!(line, "25% of 4.0 GB, 10.0 MB/s, 5 min left, 9 peers");
+    }
+
+    #[test]
+    fn line_of_a_join_has_only_the_time_left_of_its_plan() {
+        let format_join = |time_left_s, bytes_per_s| {
+            let plan = JoinPlan {
+                method: JoinMethod::Rebuild,
+                reason: String::new(),
+                download_bytes: 3_000_000_000,
+                kept_bytes: 0,
+                free_disk_bytes: None,
+                bytes_per_s: 0,
+                time_left_s,
+            };
+            let progress = Progress { join_plan: Some(plan), ..create_progress(Some(3_000_000_000)) };
+            format_progress(&progress, bytes_per_s)
+        };
+        assert_eq!(format_join(Some(42), 0), "25% of 4.0 GB, 0 B/s, 42 s left, 9 peers");
+        assert_eq!(format_join(None, 2_000), "25% of 4.0 GB, 2.0 kB/s, 9 peers");
     }
 
     #[test]

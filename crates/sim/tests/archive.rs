@@ -79,3 +79,13 @@ fn volunteer_uploads_no_droplet_until_it_has_its_slice() {
     let counters = &report.profiles["volunteer"].counters;
     assert!(counters[Counter::UploadedBytes] < 0.01 * counters[Counter::DownloadedBytes], "{report}");
 }
+
+#[test]
+fn first_time_left_of_a_volunteer_is_from_the_rate_of_droplets() {
+    let report = run_scenario(|scenario| {
+        scenario.groups[1].downlink_mbit = Some(serde_json::from_str("4").unwrap());
+        scenario.events.retain(|event| event.action != Action::Restart);
+    });
+    let error = report.profiles["volunteer"].joins.first_time_left_error.unwrap();
+    assert!(error.max <= 1.0, "{report}");
+}

@@ -72,7 +72,7 @@ fn describe_progress(progress: &ImportProgress) -> Progress {
         processed_bytes: progress.processed_bytes,
         remaining_bytes: progress.total_bytes.map(|total| total.saturating_sub(progress.processed_bytes)),
         total_bytes: progress.total_bytes.unwrap_or(0),
-        time_left_s: None,
+        join_plan: None,
         detail: format!("{} blocks", progress.block_count),
     }
 }

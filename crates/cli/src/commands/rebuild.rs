@@ -141,7 +141,7 @@ fn describe_progress(status: &Status) -> Progress {
         processed_bytes: status.verified_bytes,
         remaining_bytes: Some(status.remaining_bytes),
         total_bytes: status.sealed_bytes,
-        time_left_s: status.join_plan.as_ref().and_then(|plan| plan.time_left_s),
+        join_plan: status.join_plan.clone(),
         detail: detail.trim_end_matches("; ").to_owned(),
     }
 }

@@ -121,7 +121,7 @@ fn describe_progress(progress: CheckProgress, archive_bytes: u64) -> Progress {
         processed_bytes: progress.proven_bytes,
         remaining_bytes: Some(total_bytes - progress.proven_bytes),
         total_bytes,
-        time_left_s: None,
+        join_plan: None,
         detail: format!("{} epochs are saved", progress.saved_epoch_count),
     }
 }

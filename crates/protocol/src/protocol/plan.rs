@@ -45,7 +45,7 @@ pub struct JoinPlan {
     pub free_disk_bytes: Option<u64>,
     /// The recent rate of verified bytes.
     pub bytes_per_s: u64,
-    /// The time that `download_bytes` take at that rate; `None` without progress.
+    /// The time that `download_bytes` take at that rate; `None` without progress, and until the rate is measured.
     pub time_left_s: Option<u64>,
 }
 
@@ -95,10 +95,11 @@ impl Planner {
         }
     }
 
-    fn measure_bytes_per_s(&self, now: Duration, verified_bytes: u64) -> u64 {
-        let first_sample = self.samples.front().filter(|&&(time, _)| now > time);
-        first_sample.map_or(0, |&(time, bytes)| {
-            (verified_bytes.saturating_sub(bytes) as f64 / (now - time).as_secs_f64()) as u64
+    /// Returns the duration of the window, and the bytes verified in it.
+    fn measure_window(&self, now: Duration, verified_bytes: u64) -> (Duration, u64) {
+        let first_sample = self.samples.front();
+        first_sample.map_or_else(Default::default, |&(time, bytes)| {
+            (now - time, verified_bytes.saturating_sub(bytes))
         })
     }
 }
@@ -207,9 +208,21 @@ impl Protocol {
             };
         let download_bytes =
             copied_bytes + manifest_bytes + certificate_bytes + whole_bytes + self.estimate_tail_bytes();
-        let bytes_per_s = self.planner.measure_bytes_per_s(node.get_time(), self.count_fetched_bytes());
-        let is_waiting =
-            method == JoinMethod::Wait || method == JoinMethod::Slice && self.manifests.join.lacks_source;
+        let (window, window_bytes) = self.planner.measure_window(node.get_time(), self.count_fetched_bytes());
+        let bytes_per_s =
+            if window.is_zero() { 0 } else { (window_bytes as f64 / window.as_secs_f64()) as u64 };
+        let (join, coding) = (&self.manifests.join, &node.config.coding);
+        let is_measured = match method {
+            JoinMethod::Wait => false,
+            // The rate of headers, manifests and hashes says little about that of droplets, but a dry run has no other.
+            _ if node.config.join.is_dry_run => method == JoinMethod::Rebuild || !join.lacks_source,
+            _ if window < MIN_RATE_WINDOW => false,
+            JoinMethod::Rebuild => true,
+            JoinMethod::Slice => {
+                let droplet_bytes = coding.epoch_bytes / u64::from(coding.symbol_count);
+                join.is_supplied() && window_bytes >= droplet_bytes.min(download_bytes) / 2
+            }
+        };
         JoinPlan {
             method,
             reason: reason.to_owned(),
@@ -217,7 +230,7 @@ impl Protocol {
             kept_bytes: node.count_slice_bytes(&missing_epochs) + manifest_bytes + kept_certificate_bytes,
             free_disk_bytes: node.config.join.free_disk_bytes,
             bytes_per_s,
-            time_left_s: (bytes_per_s > 0 && !is_waiting).then(|| download_bytes.div_ceil(bytes_per_s)),
+            time_left_s: (bytes_per_s > 0 && is_measured).then(|| download_bytes.div_ceil(bytes_per_s)),
         }
     }
 

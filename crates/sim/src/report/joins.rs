@@ -18,6 +18,8 @@ const JUDGED_FRACTIONS: std::ops::Range<f64> = 0.2..0.9;
 pub struct JoinProfile {
     /// The error of each reported `time_left_s`, relative to the true time until the node was ready.
     pub time_left_error: Option<Percentiles>,
+    /// The same for each joiner's first estimate, which is the one in the plan that it logs.
+    pub first_time_left_error: Option<Percentiles>,
     /// For a slice joiner, the time in which the honest stored holders of its id can upload a slice to each of that id's
     /// joiners, or in which those that it can reach can upload one over its own link.
     pub holder_limit_s: Option<Percentiles>,
@@ -32,7 +34,11 @@ impl JoinProfile {
         let errors = joins.clone().flat_map(|(node, ready_s)| {
             (node.observer.estimates_s.iter())
                 .filter(move |(elapsed_s, _)| JUDGED_FRACTIONS.contains(&(elapsed_s / ready_s)))
-                .map(move |(elapsed_s, time_left_s)| (time_left_s / (ready_s - elapsed_s) - 1.0).abs())
+                .map(move |estimate| compute_error(estimate, ready_s))
+        });
+        let first_errors = joins.clone().filter_map(|(node, ready_s)| {
+            let estimate = node.observer.estimates_s.iter().find(|&&(_, time_left_s)| time_left_s > 0.0)?;
+            Some(compute_error(estimate, ready_s))
         });
         let copies = joins.filter(|(node, _)| !world.plans[node.index].is_rebuilding());
         let limits = Vec::from_iter(
@@ -40,12 +46,17 @@ impl JoinProfile {
         );
         Self {
             time_left_error: Percentiles::compute(errors),
+            first_time_left_error: Percentiles::compute(first_errors),
             holder_limit_s: Percentiles::compute(limits.iter().map(|&(limit_s, _)| limit_s)),
             holder_limit_ratio: Percentiles::compute(
                 limits.iter().map(|(limit_s, ready_s)| ready_s / limit_s),
             ),
         }
     }
+}
+
+fn compute_error(&(elapsed_s, time_left_s): &(f64, f64), ready_s: f64) -> f64 {
+    (time_left_s / (ready_s - elapsed_s) - 1.0).abs()
 }
 
 /// Returns `None` if `joiner` can reach no honest stored holder of its id.

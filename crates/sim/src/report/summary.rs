@@ -124,6 +124,7 @@ fn write_milestones(formatter: &mut Formatter<'_>, profile: &GroupProfile) -> fm
     writeln!(formatter, "  p50/max s       {}", reached.collect::<Vec<_>>().join(", "))?;
     for (label, values) in [
         ("time left error", profile.joins.time_left_error),
+        ("first estimate", profile.joins.first_time_left_error),
         ("holder limit s", profile.joins.holder_limit_s),
         ("time over that", profile.joins.holder_limit_ratio),
     ] {

@@ -74,6 +74,8 @@ pub(crate) struct SliceJoin {
     /// Since when a needed manifest has been on offer and none has arrived.
     manifest_wait_since: Option<Duration>,
     attempt: Option<Attempt>,
+    /// The copier's `droplet_count` when the node took its current slice id.
+    discarded_droplet_count: u64,
     /// Since when the node has been counting the network's distinct ids. It copies nothing meanwhile.
     counting_since: Option<Duration>,
     has_counted_ids: bool,
@@ -119,9 +121,9 @@ impl SliceJoin {
             && self.manifest_wait_since.is_some_and(|since| now >= since + MANIFEST_TIMEOUT)
     }
 
-    /// Whether droplets have arrived, and a peer still offers more.
+    /// Whether droplets of the current slice id have arrived, and a peer still offers more.
     pub(crate) fn is_supplied(&self) -> bool {
-        self.copier.droplet_count > 0 && !self.lacks_source
+        self.copier.droplet_count > self.discarded_droplet_count && !self.lacks_source
     }
 
     /// The verified droplets of the slices that are not stored yet.
@@ -405,7 +407,9 @@ impl SliceJoin {
     }
 
     pub(super) fn handle_id_changed(&mut self, has_new_id: bool) {
-        self.attempt.take_if(|_| has_new_id);
+        if has_new_id {
+            (self.attempt, self.discarded_droplet_count) = (None, self.copier.droplet_count);
+        }
         self.is_review_due = true;
     }
 }
