@@ -44,7 +44,9 @@ Simulated with `--tick-ms 5 --max-address-count 512`, one run each. The scenario
 | The whole run, after which no node holds the epoch raw | 251, with at most 61 sockets at one time |
 | 260 holders, a window of about ten epochs, and 25 seals 4 s apart | 74 for each seal |
 
-In that run one dialable node of 400 rebuilt the sealed epoch from droplets, with 230 sockets. The cause is unknown.
+In that run one dialable node of 400 rebuilt the sealed epoch from droplets, with 230 sockets. Its trace showed why: the response to a cancelled request
+for the epoch's last body took 6 s, and arrived after the prune. That one body made the epoch partly raw, and only a rebuild and a new proof delete
+such a part. The node now discards a cancelled response for an epoch that is saved and whole or pruned, and the run passes `--max-socket-count 64`.
 
 ## Audits
 

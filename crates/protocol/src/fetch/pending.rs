@@ -90,7 +90,7 @@ pub(crate) struct PendingRequest {
     pub(super) sent_at_s: f64,
     pub(super) first_byte_at_s: f64,
     pub(super) finish_at_s: f64,
-    pub(super) is_cancelled: bool,
+    pub(crate) is_cancelled: bool,
 }
 
 impl PendingRequest {

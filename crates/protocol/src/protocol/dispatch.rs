@@ -249,7 +249,7 @@ impl Protocol {
             (_, Request::Headers { heights }) => {
                 self.headers.handle_response(node, fetcher, connection, heights, payload)
             }
-            (Requester::Bodies, _) => self.bodies.handle_response(fetcher, actions, &pending, payload),
+            (Requester::Bodies, _) => self.bodies.handle_response(node, fetcher, actions, &pending, payload),
             (Requester::Certificates, _) => {
                 Certificates::handle_response(fetcher, actions, &pending, payload)
             }

@@ -58,11 +58,15 @@ impl BodyFetcher {
 
     pub(crate) fn handle_response(
         &self,
+        node: &NodeState,
         fetcher: &mut Fetcher,
         actions: &mut Actions,
         pending: &PendingRequest,
         payload: Buffer,
     ) {
+        if pending.is_cancelled && is_request_released(node, &pending.request) {
+            return;
+        }
         let source = pending.connection;
         let job = match pending.request.clone() {
             Request::Bodies { heights } if self.probe.is_probe_request(&pending.request) => {
@@ -201,4 +205,17 @@ impl BodyFetcher {
             self.request_bodies(node, fetcher, actions, &ranges, Load::Syncing, Priority::Bulk);
         }
     }
+}
+
+/// Whether `request` is for a saved epoch that is pruned, or may be pruned before the response is stored. One stored body
+/// would make that epoch partly raw, and only a rebuild and a new proof could delete it again.
+fn is_request_released(node: &NodeState, request: &Request) -> bool {
+    let (Request::Bodies { heights: Range { start: height, .. } } | Request::BodyPiece { height, .. }) =
+        *request
+    else {
+        return false;
+    };
+    let (local, epoch) = (&node.local, node.local.find_epoch(height));
+    node.get_proof(epoch).is_some()
+        || local.is_saved(epoch) && (local.has_all_bodies(epoch) || !local.get_raw_epochs().contains(&epoch))
 }

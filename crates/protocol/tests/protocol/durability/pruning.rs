@@ -222,3 +222,15 @@ fn a_partly_raw_epoch_is_not_completed_while_its_challenge_waits_for_loaded_hold
         assert_eq!(network.run_for(20).pruned_epochs, [0], "{load:?}");
     }
 }
+
+#[test]
+fn late_response_to_a_cancelled_request_does_not_make_a_pruned_epoch_partly_raw() {
+    let mut network = Network::new(1, Inventory { raw_heights: create_set(0..1), ..Inventory::default() });
+    network.answers_pings = true;
+    network.add_raw_holders(0..1, Late(Duration::from_secs(12))).run_for(1);
+    assert!(network.requests.contains(&Request::Bodies { heights: 1..2 }));
+    network.add_raw_holders(1..8, Honest);
+    assert_eq!(network.run_for(10).pruned_epochs, [0]);
+    network.run_for(20);
+    assert_eq!((&network.pruned_epochs[..], network.inventory.raw_heights.len()), (&[0][..], 0));
+}
