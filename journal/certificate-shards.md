@@ -111,7 +111,7 @@ that at once.
 
 ## As built: limits
 
-- Reading a coded certificate takes 64 peers. A proof takes a shard from each of up to 400, which is about six times the bundle.
+- Reading a coded certificate takes 64 peers. A proof takes a shard from each of about 265 [visited](holder-visits.md) peers, which is four times the bundle.
 - Only pruned intervals have a signed root. A newcomer downloads and verifies the certificates of all others: those that fit under the
   cap, and all of them while a network starts from its archive.
 - All fetches together keep up to 18 MiB and a 32nd of `--memory-limit` of shards. Beyond that the node drops the data of the

@@ -65,8 +65,32 @@ That replaces the rule that dropped an audit's late holders, at most twice. In `
 joiners had proved their epoch after a median of 37 s and at most 60 s before, and 43 s and 48 s with the tour. With `--max-connections 128`, none
 had within 70 s before; with the tour, the median is 41 s and the worst 57 s.
 
+## Certificates, repairs and clocks
+
+These raised the outbound target to 400, and a draw of clocks to 128. Each now states its `VisitNeeds`, and one tour serves them all. A user that
+needs the visited peers again waits until the tour has reached every address, since a restart for each read would keep an audit from its last holders.
+
+| User | Sockets | What outlasts a visit |
+| --- | --- | --- |
+| A proof of shards | 64 | The witness, whether or not it responded, for 10 minutes. A key counts once. A failed proof waits 15 s, doubling to 30 minutes, unless the connected peers suffice. |
+| A read, adoption, verification or audit of shards | 128 | The shard. Up to 16 holders of raw certificates stay for the fallback. A read replaces no visit while the awaited peers suffice, so the next interval finds the same holders. |
+| The search for a missing certificate | 128 | Nothing. It repeats every 10 minutes. |
+| A repair | The audit's, and the holders that its peel dials | The audit's live slices select the rarest symbols. It sees the repair droplets of at most 112 holders, and [the anchor hardly matters](repair.md). |
+| A draw of clocks | 64 | The vote, as before |
+
+With 210 scripted holders, a third of them lying (`durability/visits.rs`), a proof and a read each held 208 sockets before, and now stay within 64 and 128.
+
+- The old proof replaced silent witnesses as suspects, which removed them from the total. So 112 holders among 240 witnesses passed as a majority. A
+  visited witness now stays.
+- The first version described a witness after its connection had closed, and so found none permanent. No proof succeeded.
+- The first threshold for a backlog was 16 intervals. A raw window of six hours has 17, so every following node would have had one.
+- A proof costs a handshake for each holder, where a small network used to share one full mesh. That matters only to tests with hundreds of nodes on a few cores.
+
 ## Not ported
 
-Certificate shards, repairs and partly raw epochs still raise the outbound target to 400, and a draw of clocks or successors to 128. A proof of shards
-takes a majority of the connected witnesses, asks holders again for data that it has dropped, and must blame the senders of a false bundle. It
-deletes certificates, so its port needs the scripts of those rules. A drain counts only connected successors, by design.
+| Work | Outbound target | Why |
+| --- | --- | --- |
+| The certificates of over 64 intervals, after a join or an import | 400 | A tour serves 8 intervals, so 55,000 would take 1.8 million dials. |
+| `verify --archive` | 400 | The same |
+| The rebuild of a missed or damaged epoch | 400 | A peel needs about 125 slices at one time. |
+| A drain without named successors | 128 | Only connected successors count, by design. |

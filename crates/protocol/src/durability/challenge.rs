@@ -15,7 +15,9 @@ use crate::peers::{DROPLET_SAMPLES_CAPABILITY, Peering};
 use crate::saved_rule::Holder;
 use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
-use crate::state::holders::{VerifiedHolders, describe_claim, is_dialable, is_permanent};
+use crate::state::holders::{
+    MAX_CHALLENGE_DURATION, VerifiedHolders, describe_claim, is_dialable, is_permanent,
+};
 use crate::state::node::NodeState;
 use crate::wire::event::Actions;
 use crate::wire::ids::{ConnectionId, PeerKey};
@@ -26,7 +28,6 @@ const SAMPLE_BYTES: u64 = 256;
 /// A challenge that has not succeeded by then is discarded, so that only recent answers count. The time in which it
 /// waits for visits is not counted, up to `MAX_CHALLENGE_DURATION`.
 pub(super) const CHALLENGE_TIMEOUT: Duration = Duration::from_secs(30);
-pub(super) const MAX_CHALLENGE_DURATION: Duration = Duration::from_mins(10);
 
 #[derive(Debug, Default)]
 pub(super) struct Challenge {

@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use cistern_code::Buffer;
 
-use super::challenge::{CHALLENGE_TIMEOUT, Challenge, MAX_CHALLENGE_DURATION};
+use super::challenge::{CHALLENGE_TIMEOUT, Challenge};
 use super::tour::HolderTour;
 use crate::fetch::{Peer, PendingRequest, Requester};
 use crate::peers::{Peering, TourProgress};
 use crate::saved_rule::{SavedRule, Tally, Verdict};
 use crate::state::blame::blame_false_droplet;
 use crate::state::fetcher::Fetcher;
-use crate::state::holders::{VerifiedHolders, describe_record, record_holders};
+use crate::state::holders::{MAX_CHALLENGE_DURATION, VerifiedHolders, describe_record, record_holders};
 use crate::state::node::NodeState;
 use crate::wire::event::Actions;
 use crate::wire::ids::ConnectionId;

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use super::challenge::{CHALLENGE_TIMEOUT, MAX_CHALLENGE_DURATION};
+use super::challenge::CHALLENGE_TIMEOUT;
 use crate::peers::{Peering, TourProgress};
 use crate::saved_rule::{Holder, Response, Verdict};
 use crate::state::fetcher::Fetcher;
-use crate::state::holders::{VerifiedHolders, describe_claim, list_holders_with};
+use crate::state::holders::{MAX_CHALLENGE_DURATION, VerifiedHolders, describe_claim, list_holders_with};
 use crate::state::node::NodeState;
 use crate::wire::ids::PeerKey;
 

@@ -47,7 +47,7 @@ pub(crate) use holdings::ReachedPeer;
 pub use listing::{Direction, PeerSummary};
 pub(crate) use search::HolderSearch;
 pub use status::{PeerReport, PeeringStatus};
-pub(crate) use visits::{TourProgress, VisitState};
+pub(crate) use visits::{EXTRA_SOCKET_COUNT, TourProgress, VisitNeeds, VisitState};
 
 pub use crate::address::Scope;
 use crate::address::{Subnet, canonicalize_address};

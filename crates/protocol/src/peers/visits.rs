@@ -16,7 +16,10 @@ use crate::wire::ids::ConnectionId;
 const VISIT_WINDOW_COUNT: usize = 32;
 /// A tour fills the outbound sockets up to this many. It leaves four of 64 for the other dials.
 const MAX_SOCKET_COUNT: usize = 60;
-/// Of an audit's further sockets, it leaves this many for the dials to inbound holders.
+/// The sockets that an audit or a read may open beside those of a following node.
+pub(crate) const EXTRA_SOCKET_COUNT: usize = 64;
+const REPEAT_INTERVAL: Duration = Duration::from_mins(10);
+/// Of those further sockets, it leaves this many for the dials to inbound holders.
 const DIAL_BACK_SOCKET_COUNT: usize = 12;
 /// A visit is slow after this many delays of a slow dial, and may be closed after that many.
 const SLOW_VISIT_FACTOR: u32 = 2;
@@ -29,8 +32,40 @@ pub(super) struct Tour {
     pub visits: BTreeMap<SocketAddr, Duration>,
     /// The addresses that have had their visit. A dial that failed or was refused is none.
     visited: FxHashSet<SocketAddr>,
-    /// The sockets that an audit adds to those of a following node.
+    /// The sockets that audits and reads add to those of a following node.
     pub extra_socket_count: usize,
+    started_at: Duration,
+    /// Whether every address that has never failed has had its visit.
+    is_exhausted: bool,
+}
+
+/// What one user needs of the tour.
+#[derive(Debug)]
+pub(crate) struct VisitNeeds {
+    pub states: BTreeMap<ConnectionId, VisitState>,
+    /// The state of all other connections.
+    pub default_state: VisitState,
+    pub extra_socket_count: usize,
+    pub needs_dials: bool,
+    /// A visit before this time is of no use, and is repeated once the other addresses have had theirs.
+    pub since: Duration,
+}
+
+impl VisitNeeds {
+    /// The needs of a search without an end, which needs only announcements, and repeats its visits every `REPEAT_INTERVAL`.
+    pub(crate) fn new_search(now: Duration, needs_dials: bool) -> Self {
+        Self {
+            states: BTreeMap::new(),
+            default_state: VisitState::Finished,
+            extra_socket_count: 0,
+            needs_dials,
+            since: Duration::from_secs(now.as_secs() - now.as_secs() % REPEAT_INTERVAL.as_secs()),
+        }
+    }
+
+    pub(crate) fn get_state(&self, connection: ConnectionId) -> VisitState {
+        self.states.get(&connection).copied().unwrap_or(self.default_state)
+    }
 }
 
 /// What the users of a tour need of a visit whose peer has announced its holdings. The greatest one applies.
@@ -59,9 +94,18 @@ impl Peering {
     /// Makes every address due for a visit. The open ones start anew.
     pub(crate) fn start_tour(&mut self, now: Duration) {
         self.tour.visited.clear();
+        (self.tour.started_at, self.tour.is_exhausted) = (now, false);
         self.tour.visits.values_mut().for_each(|started_at| *started_at = now);
         if !std::mem::replace(&mut self.tour.is_active, true) {
             self.exchange.restart(now);
+        }
+    }
+
+    /// Starts a tour unless one has started at or after `since`. An unfinished one continues, since its other users would
+    /// else never reach its last addresses.
+    pub(crate) fn request_tour(&mut self, now: Duration, since: Duration) {
+        if !self.tour.is_active || self.tour.is_exhausted && self.tour.started_at < since {
+            self.start_tour(now);
         }
     }
 
@@ -73,8 +117,8 @@ impl Peering {
         self.tour.extra_socket_count = count;
     }
 
-    /// Closes the visits, except those that the outbound target has room for. Those of an audit are trimmed later, since
-    /// its result may start a repair or a fetch from them.
+    /// Closes the visits, except those that the outbound target has room for. Those of audits and reads are trimmed later,
+    /// since a fetch or a further read may follow.
     pub(crate) fn end_tour(&mut self, now: Duration, actions: &mut Actions) {
         if std::mem::take(&mut self.tour).extra_socket_count > 0 {
             self.connections.iter_mut().for_each(|(_, connection)| connection.is_visit = false);
@@ -134,6 +178,7 @@ impl Peering {
         let due = &mut candidates.due;
         due.retain(|(address, _)| !self.tour.visited.contains(address));
         let has_fresh_address = due.iter().any(|(_, entry)| entry.failure_count == 0);
+        self.tour.is_exhausted = !has_fresh_address;
         due.retain(|(_, entry)| entry.failure_count == 0 || !has_fresh_address);
         let mut progress =
             TourProgress { is_advancing: has_fresh_address || prompt_count > 0, ..TourProgress::default() };

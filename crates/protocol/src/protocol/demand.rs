@@ -13,8 +13,8 @@ use crate::wire::message::Load;
 
 /// The outbound connections of a node that looks for a newer tip or a missing body.
 const SEARCH_OUTBOUND_COUNT: usize = 24;
-/// Those of a node that draws witnesses. With a third dissenting, a conclusive draw takes about 96 peers.
-const WITNESS_DRAW_OUTBOUND_COUNT: usize = 128;
+/// Those of a node that draws successors. With a third dissenting, a conclusive draw takes about 96 peers.
+const SUCCESSOR_DRAW_OUTBOUND_COUNT: usize = 128;
 /// Those of a node that has capacity to spare and cannot be dialed by the peers that need it.
 const RELAY_OUTBOUND_COUNT: usize = 32;
 /// A follower that has this many headers past its gapless bodies counts as lagging for `LAG_HOLD_TIME`.
@@ -49,19 +49,24 @@ pub(crate) enum PeerNeed {
     Relaying,
     /// A newer tip or a raw body that the current peers lack.
     Searching,
-    /// Enough dialed peers for a conclusive draw of clocks or of successors.
-    DrawingWitnesses,
-    /// Only the visits of an audit.
-    Auditing,
-    /// Holders of this epoch that are connected at the same time, for a repair or for certificate shards.
+    /// Enough dialed peers for a conclusive draw of successors, which count only while they are connected.
+    DrawingSuccessors,
+    /// Only the visits of an audit, a repair or a fetch of certificate shards.
+    Visiting,
+    /// Holders of this epoch that are connected at the same time, to complete it or for a backlog of certificate shards.
     Checking { epoch: u64 },
     /// Holders of this epoch's slices and of later ones, to rebuild them.
     Rebuilding { epoch: u64, is_stalled: bool, is_peer_limited: bool, is_from_window: bool },
 }
 
 impl PeerNeed {
+    /// Whether the outbound target takes all sockets of a tour.
+    pub(crate) fn has_large_target(self) -> bool {
+        matches!(self, Self::DrawingSuccessors | Self::Checking { .. } | Self::Rebuilding { .. })
+    }
+
     fn is_following(self) -> bool {
-        matches!(self, Self::Following | Self::Auditing | Self::Lagging | Self::Relaying)
+        matches!(self, Self::Following | Self::Visiting | Self::Lagging | Self::Relaying)
     }
 }
 
@@ -102,11 +107,11 @@ impl PeerDemand {
             _ => 0,
         };
         let (outbound_count, is_short) = match need {
-            PeerNeed::Following | PeerNeed::Auditing => (0, false),
+            PeerNeed::Following | PeerNeed::Visiting => (0, false),
             PeerNeed::Lagging => (SEARCH_OUTBOUND_COUNT, false),
             PeerNeed::Relaying => (RELAY_OUTBOUND_COUNT, false),
             PeerNeed::Searching => (SEARCH_OUTBOUND_COUNT, true),
-            PeerNeed::DrawingWitnesses => (WITNESS_DRAW_OUTBOUND_COUNT, true),
+            PeerNeed::DrawingSuccessors => (SUCCESSOR_DRAW_OUTBOUND_COUNT, true),
             PeerNeed::Checking { .. } => (get_checked_holder_count(&node.config.coding), true),
             PeerNeed::Rebuilding { is_stalled, .. } => (self.rebuild_outbound_count, is_stalled),
         };

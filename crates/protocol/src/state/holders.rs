@@ -1,6 +1,7 @@
 //! Turns connected peers and verified responses into the [`Holder`]s that the rule judges.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use cistern_code::{DropletId, SLICE_DROPLET_COUNT};
 
@@ -16,6 +17,9 @@ use crate::wire::ids::{ConnectionId, PeerKey};
 use crate::wire::job::Job;
 use crate::wire::message::Announcement;
 use crate::wire::record::PeerRecord;
+
+/// A holder counts toward a proof for at most this long after its visit.
+pub(crate) const MAX_CHALLENGE_DURATION: Duration = Duration::from_mins(10);
 
 /// The holders that sent a correct sample of one epoch.
 pub(crate) type VerifiedHolders = BTreeMap<PeerKey, Holder>;

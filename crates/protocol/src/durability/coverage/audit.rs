@@ -15,13 +15,11 @@ use cistern_code::{
 use rand::seq::IteratorRandom;
 use rangemap::RangeSet;
 
-pub(super) use self::visits::AuditNeeds;
 use self::visits::AuditVisits;
 use super::estimate::{LiveHolder, Tallies};
 use super::policy::get_audit_target_count;
 use super::report::{AuditResult, AuditSummary};
 use super::schedule::AuditKind;
-use crate::durability::challenge::MAX_CHALLENGE_DURATION;
 use crate::durability::overlaps::{select_epochs, sum_overlaps};
 use crate::fetch::{Lateness, Need, PendingRequest, Priority, Requester};
 use crate::history::reads::PeelSession;
@@ -29,7 +27,8 @@ use crate::peers::Peering;
 use crate::saved_rule::{Holder, Response, Verdict};
 use crate::state::fetcher::Fetcher;
 use crate::state::holders::{
-    CongestedHolders, describe_claim, describe_reached_peer, is_dialable, is_permanent,
+    CongestedHolders, MAX_CHALLENGE_DURATION, describe_claim, describe_reached_peer, is_dialable,
+    is_permanent,
 };
 use crate::state::node::NodeState;
 use crate::wire::event::Actions;

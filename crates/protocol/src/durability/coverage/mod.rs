@@ -26,7 +26,7 @@ pub use report::{
 pub use crate::state::config::CoverageConfig;
 pub use crate::state::repair_lists::MAX_REPAIR_DROPLET_COUNT;
 
-use self::audit::{Audit, AuditNeeds};
+use self::audit::Audit;
 use self::estimate::{Tallies, find_lowest};
 use self::imports::ImportRetention;
 use self::repair::Repairer;
@@ -39,7 +39,7 @@ use crate::history::manifests::{JoinCause, SliceJoin};
 use crate::history::reads::Reads;
 use crate::history::rebuild::Rebuild;
 use crate::history::streams::Streams;
-use crate::peers::{Peering, TourProgress};
+use crate::peers::{Peering, TourProgress, VisitNeeds};
 use crate::saved_rule::{Tally, Verdict};
 use crate::state::fetcher::Fetcher;
 use crate::state::holders::is_limited_by_subnet_cap;
@@ -113,11 +113,6 @@ impl Coverage {
         audit.map(|audit| audit.epoch).or_else(|| self.repairer.get_epoch())
     }
 
-    /// The epoch of the present or the next repair, unless an audit precedes it.
-    pub(crate) fn find_repaired_epoch(&self) -> Option<u64> {
-        self.repairer.get_epoch().filter(|_| self.audit.is_none())
-    }
-
     pub(crate) fn is_visit_review_due(&self, now: Duration) -> bool {
         self.audit.as_ref().is_some_and(|audit| audit.is_visit_review_due(now))
     }
@@ -127,9 +122,11 @@ impl Coverage {
         node: &NodeState,
         peering: &mut Peering,
         fetcher: &Fetcher,
-    ) -> Option<AuditNeeds> {
-        let audit = self.audit.as_mut().filter(|audit| audit.needs_holders(node.get_time()))?;
-        Some(audit.review_visits(node, peering, fetcher))
+    ) -> Option<VisitNeeds> {
+        match self.audit.as_mut().filter(|audit| audit.needs_holders(node.get_time())) {
+            Some(audit) => Some(audit.review_visits(node, peering, fetcher)),
+            None => self.repairer.review_visits(node, peering),
+        }
     }
 
     pub(crate) fn record_visits(
@@ -248,7 +245,10 @@ impl Coverage {
             let due_kind = self.schedule.poll_due(node, peering, fetcher);
             match self.requested_audit.map(|_| AuditKind::Sampling).or(due_kind) {
                 Some(kind) => self.start_audit(node, fetcher, kind),
-                None => self.repairer.start_repair(node, fetcher),
+                None => {
+                    let holders = self.result.as_ref().map_or(&[][..], |result| &result.holders);
+                    self.repairer.start_repair(node, fetcher, holders)
+                }
             }
         }
         needs.reads.audit_epoch =

@@ -1,17 +1,19 @@
 //! Minting repair droplets for epochs of low coverage, one epoch at a time and within a mean download rate.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cistern_code::{DropletId, SymbolIndex};
 use rand::RngExt;
 use rangemap::RangeSet;
 
-use super::estimate::Tallies;
+use super::estimate::{LiveHolder, Tallies};
 use super::policy::{compute_repair_probability, is_coverage_low, select_repair_droplets};
 use super::report::AuditSummary;
 use crate::durability::overlaps::select_epochs;
 use crate::history::reads::Reads;
 use crate::history::rebuild::Rebuild;
+use crate::peers::{EXTRA_SOCKET_COUNT, Peering, VisitNeeds};
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
 use crate::sync::needs::Needs;
@@ -128,8 +130,23 @@ impl Repairer {
         epochs
     }
 
-    /// Starts the next repair if the rate limit allows it.
-    pub(super) fn start_repair(&mut self, node: &NodeState, fetcher: &mut Fetcher) {
+    /// A peel dials the holders that it needs, but knows only the repair droplets of connected ones. So the visits of the
+    /// audit stay open, which are all holders of a network that is too small for a peel without those droplets.
+    pub(super) fn review_visits(&self, node: &NodeState, peering: &Peering) -> Option<VisitNeeds> {
+        let needs_dials = peering.get_outbound_count() < EXTRA_SOCKET_COUNT;
+        self.get_epoch().map(|_| VisitNeeds {
+            extra_socket_count: EXTRA_SOCKET_COUNT,
+            ..VisitNeeds::new_search(node.get_time(), needs_dials)
+        })
+    }
+
+    /// Starts the next repair if the rate limit allows it. `live_holders` have passed the last audit.
+    pub(super) fn start_repair(
+        &mut self,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        live_holders: &[LiveHolder],
+    ) {
         if self.is_storing || node.get_time() < self.next_start_at {
             return;
         }
@@ -142,11 +159,12 @@ impl Repairer {
             .peers
             .iter()
             .filter(|(_, peer)| peer.has_durable_slice(epoch) && !peer.info.is_introduced);
-        let offers = holders.flat_map(|(connection, peer)| {
-            let repair_droplets = fetcher.repair_lists.get_droplets(epoch, connection).iter().copied();
-            DropletId::list_slice(peer.announcement.slice).chain(repair_droplets)
-        });
-        let live_droplets = offers.chain(DropletId::list_slice(node.slice));
+        let live_slices = live_holders.iter().filter(|holder| holder.epochs.contains(&epoch));
+        let slices = BTreeSet::from_iter(live_slices.map(|holder| holder.slice).chain([node.slice]));
+        let repair_droplets =
+            holders.flat_map(|(connection, _)| fetcher.repair_lists.get_droplets(epoch, connection));
+        let live_droplets =
+            slices.into_iter().flat_map(DropletId::list_slice).chain(repair_droplets.copied());
         let droplets = select_repair_droplets(&graph, node.slice, live_droplets, &mut fetcher.rng);
         let symbols = Some(droplets.iter().flat_map(|&droplet| graph.get_neighbors(droplet)).collect());
         (self.repair, self.next_start_at) = (Some(Repair { epoch, droplets, symbols }), node.get_time());

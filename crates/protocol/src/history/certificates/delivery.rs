@@ -24,7 +24,7 @@ const READ_AHEAD_INTERVAL_COUNT: u64 = 8;
 const MIN_READ_AHEAD_BYTES: u64 = 4 << 20;
 /// Blocks are reported unavailable once no awaited certificate has arrived for this long. They are still awaited.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(30);
-/// A longer wait makes the node dial hundreds of peers.
+/// A longer wait makes the node visit further peers.
 const SEARCH_DELAY: Duration = Duration::from_secs(2);
 
 /// Blocks that wait for their certificates.
@@ -93,13 +93,14 @@ impl Deliveries {
         self.waits.retain(|&height, _| !is_restarted(get_interval(height)));
     }
 
-    /// An interval for which further peers are dialed. Without a schedule that ends, since the certificate may not exist.
-    pub(super) fn find_searched_interval(&self, node: &NodeState) -> Option<u64> {
+    /// An interval for which further peers are dialed, and the start of its wait. Without a schedule that ends, since the
+    /// certificate may not exist.
+    pub(super) fn find_search(&self, node: &NodeState) -> Option<(u64, Duration)> {
         let timeout =
             if node.config.certificate_schedule.is_some() { Duration::MAX } else { DELIVERY_TIMEOUT };
         let is_slow =
             |&started_at: &Duration| (SEARCH_DELAY..timeout).contains(&(node.get_time() - started_at));
-        self.waits.iter().find(|entry| is_slow(entry.1)).map(|entry| get_interval(*entry.0))
+        self.waits.iter().find(|entry| is_slow(entry.1)).map(|entry| (get_interval(*entry.0), *entry.1))
     }
 }
 

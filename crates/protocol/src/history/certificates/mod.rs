@@ -10,6 +10,7 @@ mod requests;
 mod shards;
 mod sizes;
 mod sync;
+mod visits;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -105,14 +106,6 @@ impl Certificates {
     /// Estimates the bytes of missing certificates that the node will download, and those that it will keep.
     pub(crate) fn estimate_missing_bytes(&self, node: &NodeState) -> (u64, u64) {
         self.sizes.estimate_missing_bytes(node, &self.shards.copier.deferred_intervals)
-    }
-
-    /// An epoch of which many holders are needed, if any.
-    pub(crate) fn find_searched_epoch(&self, node: &NodeState) -> Option<u64> {
-        let interval =
-            self.shards.find_fetched_interval(node).or(self.deliveries.find_searched_interval(node))?;
-        let epoch = node.local.find_epoch(get_interval_heights(interval).start);
-        Some(epoch.min(node.local.get_epoch_count().saturating_sub(1)))
     }
 
     pub(crate) fn handle_response(

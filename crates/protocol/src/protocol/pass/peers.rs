@@ -38,22 +38,20 @@ impl Protocol {
                 is_peer_limited: may_replace_peers && self.rebuild.is_peer_limited,
                 is_from_window: self.needs.window.epochs.contains(&epoch),
             }
-        } else if let Some(epoch) = self.coverage.find_repaired_epoch() {
-            PeerNeed::Checking { epoch }
         } else if self.coverage.get_epoch(node).is_some() {
-            // It takes the holders that it could not dial for lost, so no search may fill its sockets.
-            PeerNeed::Auditing
+            // An audit takes the holders that it could not dial for lost, so no search may fill its sockets.
+            PeerNeed::Visiting
         } else if let Some(epoch) =
-            find_partial_epoch().or_else(|| self.certificates.find_searched_epoch(node))
+            find_partial_epoch().or_else(|| self.certificates.find_backlog_epoch(node))
         {
             PeerNeed::Checking { epoch }
+        } else if self.certificates.is_fetching_shards() {
+            PeerNeed::Visiting
         } else if !self.manifests.join.get_deferred_epochs().is_empty() {
             // The join finds its own holders, and a search for a newer tip would replace them.
             PeerNeed::Following
-        } else if self.readiness.needs_drawn_clocks
-            || self.drain.as_ref().is_some_and(|drain| drain.successors.is_empty())
-        {
-            PeerNeed::DrawingWitnesses
+        } else if self.drain.as_ref().is_some_and(|drain| drain.successors.is_empty()) {
+            PeerNeed::DrawingSuccessors
         } else if self.missing_watch.is_stalled() || self.is_tip_stale() {
             PeerNeed::Searching
         } else if self.load.needs_clients(&fetcher.peers) {

@@ -219,6 +219,7 @@ impl Protocol {
             || self.drain.is_some()
             || self.manifests.verifier.has_epochs_left
             || self.saver.is_active()
+            || self.peering.is_touring()
             || fetcher.get_local_error(now).is_some()
             || forks::is_comparing_branches(fetcher)
             || fetcher.peers.iter().any(|(_, peer)| !peer.is_responsive(now) || peer.pending_ban.is_some())

@@ -15,7 +15,7 @@ use self::clocks::{PeerClocks, Sample, SampleWindow, compute_origin_unix_ms};
 use self::confirmation::ClockConfirmation;
 use super::anchor::append_anchor_cause;
 use crate::fetch::Peer;
-use crate::peers::{PeerInfo, Peering};
+use crate::peers::{PeerInfo, Peering, VisitNeeds};
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
 use crate::wire::event::Actions;
@@ -48,7 +48,7 @@ pub(crate) struct Readiness {
     fresh_until: Cell<Duration>,
     confirmation: ClockConfirmation,
     /// Whether inbound clocks may soon outvote the local one, unless the node dials more peers.
-    pub(crate) needs_drawn_clocks: bool,
+    needs_drawn_clocks: bool,
     /// Whether a voter that is later than the local clock was added since the last review.
     has_new_later_voter: bool,
     next_review_at: Duration,
@@ -152,6 +152,14 @@ impl Readiness {
             *deadline = now;
         }
         has_ended
+    }
+
+    /// A vote outlives its connection, so a draw of clocks needs only announcements.
+    pub(crate) fn review_visits(&self, now: Now) -> Option<VisitNeeds> {
+        self.needs_drawn_clocks.then(|| {
+            let drawn_votes = self.peer_clocks.iter_origins(now).filter(|(_, vote)| vote.is_outbound);
+            VisitNeeds::new_search(now.monotonic, drawn_votes.count() < clocks::MAX_VOTE_COUNT)
+        })
     }
 
     fn review_votes(&mut self, now: Now) {

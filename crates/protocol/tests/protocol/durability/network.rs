@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 use std::time::Duration;
 
+use cistern_code::certificates::{CertificateBundle, IntervalSummary};
 use cistern_code::{DecodeEvent, DropletGraph, DropletId, SolveResult, SymbolIndex};
 use cistern_protocol::peers::{PeerRecord, PeeringMessage, TEMPORARY_PEERS_CAPABILITY};
 use cistern_protocol::*;
@@ -75,6 +76,10 @@ pub struct Network {
     pub max_socket_count: usize,
     /// How every other dial ends. With `None` it stays in progress.
     pub dial_failure: Option<DialFailure>,
+    /// Every peer that sends a correct payload holds the shard of this bundle whose index is its connection id.
+    pub bundle: Option<CertificateBundle>,
+    /// How each decoded bundle was to be retained.
+    pub bundle_retentions: Vec<BundleRetention>,
     /// The answer to the next query for addresses.
     records: Vec<PeerRecord>,
     config: Config,
@@ -142,6 +147,8 @@ impl Network {
             socket_count: 0,
             max_socket_count: 0,
             dial_failure: None,
+            bundle: None,
+            bundle_retentions: Vec::new(),
             records: Vec::new(),
             epoch_count,
             elapsed: Duration::ZERO,
@@ -423,8 +430,46 @@ impl Network {
                 self.disk_epochs.push(epoch);
                 return None;
             }
+            Job::Certificate(job) => Outcome::Certificate(self.execute_certificate_job(job)?),
             Job::Read(job) => return execute_read_job(job, SYMBOL_BYTES),
             job => return self.execute_decoder_job(job),
+        })
+    }
+
+    fn execute_certificate_job(&mut self, job: CertificateJob) -> Option<CertificateOutcome> {
+        let bundle = self.bundle.as_ref()?;
+        Some(match job {
+            CertificateJob::Describe(interval) => {
+                let description =
+                    IntervalDescription { bundle_bytes: SYMBOL_BYTES, held_roots: vec![bundle.get_root()] };
+                CertificateOutcome::Described { interval, description }
+            }
+            CertificateJob::Verify {
+                source,
+                request: request @ Request::CertificateShards { .. },
+                payload,
+            } => {
+                let shard =
+                    (payload[0] == 0).then(|| (bundle.get_root(), bundle.create_shard(source.0 as u16)));
+                let report = IntervalReport { shards: shard.into_iter().collect(), ..Default::default() };
+                CertificateOutcome::Verified {
+                    source,
+                    request,
+                    result: Ok(CertificateResponse::Shards(vec![report])),
+                }
+            }
+            CertificateJob::Recover { interval, shard_sets } => {
+                self.bundle_retentions.extend(shard_sets.iter().map(|shard_set| shard_set.retention));
+                let summary = IntervalSummary { coded_heights: bundle.get_heights(), ..Default::default() };
+                let change = CertificateOutcome::Changed(vec![(interval, summary)]);
+                self.events.push(Event::Outcome(Outcome::Certificate(change)));
+                CertificateOutcome::Recovered {
+                    interval,
+                    liars: Vec::new(),
+                    result: Ok(bundle.certificates.clone()),
+                }
+            }
+            _ => return None,
         })
     }
 

@@ -7,6 +7,7 @@ use cistern_protocol::*;
 
 use super::network::Behavior::*;
 use super::network::*;
+use crate::certificates::harness::create_bundle;
 
 const REQUIRED_SLICE_COUNT: u32 = 80;
 const MAX_SOCKET_COUNT: usize = 64;
@@ -150,4 +151,77 @@ fn search_for_certificate_shards_does_not_keep_an_audit_from_dialing() {
     add_listeners(network.add_holders(0..1, Honest), 1..200, Honest).protocol.request_audit(Some(0));
     while network.run_for(1).get_status().coverage.audit_count == 0 {}
     assert_eq!(network.get_status().coverage.coverage_alarm, None);
+}
+
+/// Returns a node with saved epochs, and 20 certificates that exceed the cap if `is_raw` and are else pruned.
+fn create_certificate_holder(is_raw: bool) -> Network {
+    let epochs = create_set(0..200);
+    let inventory = Inventory { slice_epochs: epochs.clone(), saved_epochs: epochs, ..Inventory::default() };
+    let mut network = Network::with_config(200, inventory, |config| {
+        (config.coding.min_saved_slices, config.block_interval_ms) = (110, 3_600_000);
+        config.certificate_schedule = None;
+    });
+    let bundle = network.bundle.insert(create_bundle(20, 0));
+    let mut summary = IntervalSummary { coded_heights: bundle.get_heights(), ..Default::default() };
+    if is_raw {
+        (summary.raw_heights, summary.excess_bytes) = (bundle.get_heights(), 1 << 20);
+    }
+    network
+        .events
+        .push(Event::Outcome(Outcome::Certificate(CertificateOutcome::Changed(vec![(0, summary)]))));
+    network.answers_pings = true;
+    network.add_holders(0..1, Honest);
+    network
+}
+
+#[test]
+fn proof_of_certificate_shards_stays_within_the_socket_limit_beside_a_third_of_liars() {
+    for behavior in [Honest, Corrupt, Busy, Silent, Dripping] {
+        let mut network = create_certificate_holder(true);
+        add_listeners(add_listeners(&mut network, 1..140, Honest), 140..210, behavior).run_for(18);
+        assert_eq!(network.bundle_retentions, [BundleRetention::Shard], "{behavior:?}");
+        assert!(network.max_socket_count <= MAX_SOCKET_COUNT, "{behavior:?}: {}", network.max_socket_count);
+    }
+}
+
+#[test]
+fn visited_witnesses_without_a_shard_stay_in_the_total_of_a_proof() {
+    for behavior in [Corrupt, Silent] {
+        let mut network = create_certificate_holder(true);
+        network
+            .listeners
+            .extend((1..241).map(|index| (index, (index, if index % 15 < 7 { Honest } else { behavior }))));
+        network.add_records(1..241).run_for(25);
+        assert!(network.dial_count >= 239, "{behavior:?}: {}", network.dial_count);
+        assert_eq!(network.bundle_retentions, [], "{behavior:?}");
+    }
+}
+
+#[test]
+fn read_of_certificate_shards_stays_within_the_socket_limit_beside_liars() {
+    for behavior in [Honest, Corrupt, Busy, Silent, Dripping] {
+        let mut network = create_certificate_holder(false);
+        network.inventory.raw_heights = create_set(8..10);
+        network.publish_inventory();
+        network.events.push(Event::StreamOpened { stream: StreamId(1), heights: 9..10 });
+        add_listeners(add_listeners(&mut network, 1..100, Honest), 100..210, behavior).run_for(18);
+        assert_eq!(network.bundle_retentions, [BundleRetention::None], "{behavior:?}");
+        assert!(
+            network.max_socket_count <= 2 * MAX_SOCKET_COUNT,
+            "{behavior:?}: {}",
+            network.max_socket_count
+        );
+    }
+}
+
+#[test]
+fn draw_of_clocks_stays_within_the_socket_limit() {
+    let mut network = create_certificate_holder(false);
+    (200..210).for_each(|slice| _ = network.add_peer(slice, Honest, None, false, false));
+    network.edit_announcements(|announcement| {
+        announcement.clock_unix_ms = if announcement.slice < 200 { 1 } else { u64::MAX }
+    });
+    add_listeners(&mut network, 1..200, Honest).run_for(15);
+    assert!(network.dial_count >= 16, "{}", network.dial_count);
+    assert!(network.max_socket_count <= MAX_SOCKET_COUNT, "{}", network.max_socket_count);
 }

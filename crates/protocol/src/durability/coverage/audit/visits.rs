@@ -11,15 +11,13 @@ use crate::durability::challenge::is_current;
 use crate::durability::coverage::policy::get_checked_holder_count;
 use crate::durability::coverage::schedule::AuditKind;
 use crate::fetch::Peer;
-use crate::peers::{Peering, TourProgress, VisitState};
+use crate::peers::{EXTRA_SOCKET_COUNT, Peering, TourProgress, VisitNeeds, VisitState};
 use crate::saved_rule::Holder;
 use crate::state::fetcher::Fetcher;
 use crate::state::holders::describe_claim;
 use crate::state::node::NodeState;
 use crate::wire::ids::{ConnectionId, PeerKey};
 
-/// The sockets that an audit may open beside those of a following node.
-const AUDIT_SOCKET_COUNT: usize = 64;
 /// Each review may rank the whole address book.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -39,14 +37,6 @@ pub(super) struct AuditVisits {
     pub(super) refill_until: Duration,
 }
 
-/// What an audit needs of the tour.
-pub(crate) struct AuditNeeds {
-    /// The state of each connection that is not `Awaited`.
-    pub(crate) states: BTreeMap<ConnectionId, VisitState>,
-    pub(crate) socket_count: usize,
-    pub(crate) needs_dials: bool,
-}
-
 impl Audit {
     pub(in crate::durability::coverage) fn is_visit_review_due(&self, now: Duration) -> bool {
         self.visits.review_at.map_or(self.needs_holders(now), |review_at| now >= review_at)
@@ -57,7 +47,7 @@ impl Audit {
         node: &NodeState,
         peering: &mut Peering,
         fetcher: &Fetcher,
-    ) -> AuditNeeds {
+    ) -> VisitNeeds {
         if self.visits.review_at.replace(node.get_time() + REVIEW_INTERVAL).is_none() {
             peering.start_tour(node.get_time());
         }
@@ -90,9 +80,11 @@ impl Audit {
         let unsampled = self.candidates.iter().filter(|candidate| {
             candidate.state == SampleState::Pending && !self.passed_slices.contains(&candidate.holder.slice)
         });
-        AuditNeeds {
+        VisitNeeds {
             states,
-            socket_count: AUDIT_SOCKET_COUNT + self.visits.raw_sources.len(),
+            default_state: VisitState::Awaited,
+            since: Duration::ZERO,
+            extra_socket_count: EXTRA_SOCKET_COUNT + self.visits.raw_sources.len(),
             needs_dials: unsampled.count() < max_holder_count
                 && self.candidates.len().max(self.request_count) < get_size_limit(node),
         }

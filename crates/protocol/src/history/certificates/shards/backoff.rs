@@ -1,4 +1,4 @@
-//! The delay before a background fetch that has failed is repeated. A fetch takes hundreds of connections.
+//! The delay before a background fetch that has failed is repeated. A fetch takes hundreds of dials.
 
 use std::time::Duration;
 

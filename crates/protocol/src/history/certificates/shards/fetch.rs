@@ -43,6 +43,7 @@ pub(super) struct ShardFetch {
     drawn_peers: BTreeSet<ConnectionId>,
     /// Those that have been neither late nor busy, in the order of the draw.
     awaited_peers: Vec<ConnectionId>,
+    pub(super) started_at: Duration,
     /// When the fetch started, or a further address group last sent a shard.
     progress_at: Duration,
     /// When it started, or [`Self::take_fallback`] last returned true.
@@ -70,6 +71,7 @@ impl ShardFetch {
             decodings: BTreeSet::new(),
             drawn_peers: BTreeSet::new(),
             awaited_peers: Vec::new(),
+            started_at: node.get_time(),
             progress_at: node.get_time(),
             fallback_at: node.get_time(),
         }
@@ -98,6 +100,7 @@ impl ShardFetch {
     /// Stops awaiting the peers that have responded, are late or have left.
     pub(super) fn update_peers(&mut self, node: &NodeState, fetcher: &Fetcher) {
         self.responses.remove_closed_connections(fetcher);
+        self.responses.expire_visits(node, fetcher);
         self.drawn_peers.retain(|&source| fetcher.peers.get(source).is_some());
         self.awaited_peers.retain(|&source| {
             // The later requests of a peer lag merely because they are queued.
@@ -121,6 +124,11 @@ impl ShardFetch {
                 fetcher.requests.get_progress_timeout(&fetcher.peers, description.estimate_response_bytes());
             node.get_time() >= started_at + DIAL_TIME + timeout
         })
+    }
+
+    /// The time in which a count of holders waits for visits is no part of its timeout.
+    pub(super) fn restart_timeout(&mut self, now: Duration) {
+        (self.progress_at, self.fallback_at) = (now, now);
     }
 
     pub(super) fn has_failed(&self, node: &NodeState, fetcher: &Fetcher) -> bool {
@@ -202,11 +210,25 @@ impl ShardFetch {
         if self.purpose.counts_holders() {
             return if self.awaited_peers.is_empty() { usize::MAX } else { 0 };
         }
+        (self.count_missing_shards() + SPARE_REQUEST_COUNT).saturating_sub(self.awaited_peers.len())
+    }
+
+    fn count_missing_shards(&self) -> usize {
         let groups =
             self.responses.groups.values().filter(|group| group.heights.overlaps(self.needed_heights));
         let missing_counts = groups.map(|group| group.count_missing_shards()).filter(|&count| count > 0);
-        (missing_counts.min().unwrap_or(DATA_SHARD_COUNT) + SPARE_REQUEST_COUNT)
-            .saturating_sub(self.awaited_peers.len())
+        missing_counts.min().unwrap_or(DATA_SHARD_COUNT)
+    }
+
+    pub(super) fn is_awaited(&self, source: ConnectionId) -> bool {
+        self.awaited_peers.contains(&source)
+    }
+
+    /// Whether a decoding needs further peers even if every awaited one sends a shard.
+    pub(super) fn lacks_awaited_peers(&self) -> bool {
+        self.description.is_some()
+            && !self.is_decoding
+            && self.awaited_peers.len() < self.count_missing_shards()
     }
 
     /// States the need for the response of each drawn peer. Peers are drawn and not ranked, since liars answer first.

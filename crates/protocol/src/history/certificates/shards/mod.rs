@@ -12,6 +12,7 @@ mod fetch;
 mod offers;
 mod proof;
 mod responses;
+mod visits;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -23,6 +24,7 @@ use rand::RngExt;
 use rangemap::RangeSet;
 
 use self::audit::ShardAudit;
+use self::backoff::Backoff;
 use self::cache::RecoveryCache;
 use self::copy::{ShardCopier, list_epoch_intervals};
 use self::fetch::{DIAL_TIME, ShardFetch};
@@ -102,6 +104,8 @@ pub(super) struct Shards {
     /// Whether the raw certificates exceed [`MAX_EXCESS_BYTES`], or did before the prunes that are in progress.
     is_pruning: bool,
     cursors: [Cursor; PURPOSES.len()],
+    /// It delays only the proofs that need visits.
+    proof_backoff: Backoff,
     cache: RecoveryCache,
     offers: Offers,
     audit: ShardAudit,
@@ -330,10 +334,13 @@ impl Shards {
             fetch.purpose = Purpose::Read;
         } else if !self.is_needed(node, previous, interval) {
             self.cursors[previous as usize].has_failed = false;
+            if previous == Purpose::Prune {
+                self.proof_backoff = Backoff::default();
+            }
             fetch.purpose = Purpose::Prune;
             if !(self.is_needed(node, Purpose::Prune, interval)
                 && self.has_capacity(node, Purpose::Prune)
-                && prepare_proof(node, peering, fetcher, interval))
+                && self.prepare_proof(node, peering, fetcher, interval))
             {
                 return false;
             }
@@ -341,6 +348,16 @@ impl Shards {
         fetch.has_changed |= fetch.purpose != previous;
         fetch.needed_heights = self.get_needed_heights(node, fetch.purpose, interval);
         true
+    }
+
+    fn prepare_proof(
+        &self,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &Fetcher,
+        interval: u64,
+    ) -> bool {
+        prepare_proof(node, peering, fetcher, interval, self.proof_backoff.has_elapsed(node.get_time()))
     }
 
     /// Each purpose may have one fetch in any case.
@@ -391,7 +408,7 @@ impl Shards {
             Purpose::Audit => self.find_interval(node, purpose, &self.audit.intervals),
             Purpose::Prune => self
                 .find_prunable_interval(node)
-                .filter(|&interval| prepare_proof(node, peering, fetcher, interval)),
+                .filter(|&interval| self.prepare_proof(node, peering, fetcher, interval)),
             Purpose::Adopt => self.offers.draw_interval(node, peering, fetcher, next_interval, |interval| {
                 !self.copier.deferred_intervals.contains(&interval) && needs_fetch(interval)
             }),

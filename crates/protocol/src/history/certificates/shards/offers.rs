@@ -11,7 +11,7 @@ use rangemap::RangeSet;
 
 use super::backoff::Backoff;
 use super::iter_runs_from;
-use super::proof::poll_witnesses;
+use super::proof::Witnesses;
 use crate::address::Subnet;
 use crate::history::certificates::sync::claims_more;
 use crate::peers::Peering;
@@ -120,7 +120,7 @@ impl Offers {
 }
 
 fn has_honest_claimant(node: &NodeState, peering: &Peering, fetcher: &Fetcher, interval: u64) -> bool {
-    poll_witnesses(node, peering, fetcher, interval, |_, peer| claims_more(node, peer))
-        .1
+    Witnesses::list_connected(node, peering, fetcher, interval)
+        .count_votes(|connection| fetcher.peers.get(connection).is_some_and(|peer| claims_more(node, peer)))
         .exceeds_liar_fraction()
 }

@@ -12,56 +12,85 @@ use crate::history::certificates::is_witness;
 use crate::peers::Peering;
 use crate::saved_rule::{Holder, Response, Tally, Verdict};
 use crate::state::fetcher::Fetcher;
-use crate::state::holders::{describe_claim, is_dialable, is_permanent, iter_reached_holders};
+use crate::state::holders::{
+    VerifiedHolders, describe_claim, describe_record, is_dialable, iter_reached_holders, list_holders,
+};
 use crate::state::node::NodeState;
 use crate::wire::certificate_job::BundleRetention;
-use crate::wire::ids::ConnectionId;
+use crate::wire::ids::{ConnectionId, PeerKey};
 use crate::witnesses::Votes;
 
-/// Returns the dialable witnesses of `interval` that `agrees` accepts, and their votes among all of them.
-pub(super) fn poll_witnesses<'a>(
-    node: &NodeState,
-    peering: &Peering,
-    fetcher: &'a Fetcher,
-    interval: u64,
-    agrees: impl Fn(ConnectionId, &Peer) -> bool,
-) -> (Vec<&'a Peer>, Votes) {
-    let witnesses = fetcher
-        .peers
-        .iter()
-        .filter(|(_, peer)| is_witness(node, peer, interval) && is_dialable(peering, peer));
-    let answers = Vec::from_iter(witnesses.map(|(connection, peer)| (peer, agrees(connection, peer))));
-    let addresses = answers.iter().map(|&(peer, agrees)| (peer.info.address.ip(), agrees));
-    let votes = Votes::count_answers(node.config.max_holders_per_subnet, addresses);
-    (answers.into_iter().filter_map(|(peer, agrees)| agrees.then_some(peer)).collect(), votes)
+/// A dialable peer that would have the certificates of an interval.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Witness {
+    pub(super) connection: ConnectionId,
+    key: PeerKey,
+    /// How it counts if it holds a bundle.
+    holder: Holder,
+    is_temporary: bool,
 }
 
-/// Whether the holders would save an epoch, and include most witnesses.
-///
-/// Honest nodes encode an epoch in any case, but need not have a given bundle. Without the second condition, liars
-/// alone could vouch for one that nobody else holds.
-fn are_holders_sufficient(
-    node: &NodeState,
-    peering: &Peering,
-    fetcher: &Fetcher,
-    interval: u64,
-    is_holder: impl Fn(ConnectionId) -> bool,
-) -> bool {
-    let (holders, votes) =
-        poll_witnesses(node, peering, fetcher, interval, |connection, _| is_holder(connection));
-    votes.is_majority()
-        && count_holders(node, peering, interval, &holders).get_verdict(&node.config.coding) == Verdict::Saved
+impl Witness {
+    pub(super) fn from_peer(
+        node: &NodeState,
+        peering: &Peering,
+        interval: u64,
+        connection: ConnectionId,
+        peer: &Peer,
+    ) -> Option<Self> {
+        (is_witness(node, peer, interval) && is_dialable(peering, peer)).then(|| {
+            let response = if peer.is_provisional() { Response::Unconfirmed } else { Response::Verified };
+            let holder = Holder { response, ..describe_claim(peering, peer) };
+            Self { connection, key: peer.info.key, holder, is_temporary: peer.is_temporary }
+        })
+    }
 }
 
-/// The tally of `interval` if each of `peers` holds it.
-fn count_holders(node: &NodeState, peering: &Peering, interval: u64, peers: &[&Peer]) -> Tally {
-    let holders = peers.iter().filter(|peer| !peer.is_temporary).map(|peer| {
-        let response = if is_permanent(peering, peer) { Response::Verified } else { Response::Unconfirmed };
-        Holder { response, ..describe_claim(peering, peer) }
-    });
-    let epoch = node.local.find_epoch(get_interval_heights(interval).start);
-    let holders = Vec::from_iter(holders.chain(iter_reached_holders(node, peering, epoch, |_| false)));
-    node.config.get_saved_rule().count_holders(&holders)
+/// The witnesses of one interval, which were selected regardless of their responses.
+pub(super) struct Witnesses<'a> {
+    node: &'a NodeState,
+    peering: &'a Peering,
+    epoch: u64,
+    witnesses: Vec<Witness>,
+}
+
+impl<'a> Witnesses<'a> {
+    pub(super) fn list_connected(
+        node: &'a NodeState,
+        peering: &'a Peering,
+        fetcher: &Fetcher,
+        interval: u64,
+    ) -> Self {
+        let witnesses = (fetcher.peers.iter())
+            .filter_map(|(connection, peer)| Witness::from_peer(node, peering, interval, connection, peer));
+        let epoch = node.local.find_epoch(get_interval_heights(interval).start);
+        Self { node, peering, epoch, witnesses: witnesses.collect() }
+    }
+
+    pub(super) fn count_votes(&self, agrees: impl Fn(ConnectionId) -> bool) -> Votes {
+        let answers = Vec::from_iter(
+            self.witnesses.iter().map(|witness| (witness.holder.ip, agrees(witness.connection))),
+        );
+        Votes::count_answers(self.node.config.max_holders_per_subnet, answers.into_iter())
+    }
+
+    /// Whether the holders would save an epoch, and include most witnesses.
+    ///
+    /// Honest nodes encode an epoch in any case, but need not have a given bundle. Without the second condition, liars
+    /// alone could vouch for one that nobody else holds.
+    fn are_holders_sufficient(&self, is_holder: impl Fn(ConnectionId) -> bool) -> bool {
+        self.count_votes(&is_holder).is_majority()
+            && self.count_holders(is_holder).get_verdict(&self.node.config.coding) == Verdict::Saved
+    }
+
+    fn count_holders(&self, is_holder: impl Fn(ConnectionId) -> bool) -> Tally {
+        let keys = BTreeSet::from_iter(self.witnesses.iter().map(|witness| witness.key));
+        let holders = (self.witnesses.iter())
+            .filter(|witness| !witness.is_temporary && is_holder(witness.connection))
+            .map(|witness| witness.holder)
+            .chain(iter_reached_holders(self.node, self.peering, self.epoch, |key| keys.contains(key)));
+        self.node.config.get_saved_rule().count_holders(&Vec::from_iter(holders))
+    }
 }
 
 /// Checks which inbound peers can be dialed.
@@ -70,23 +99,28 @@ pub(super) fn check_dialability(node: &NodeState, peering: &mut Peering, fetcher
     inbound_peers.for_each(|(_, peer)| peering.request_dial(node.now, peer.info.key));
 }
 
-/// Returns whether the peers could prove a bundle of `interval` saved.
+/// Returns whether the connected peers could prove a bundle of `interval` saved or, if `may_visit`, the known ones.
 pub(super) fn prepare_proof(
     node: &NodeState,
     peering: &mut Peering,
     fetcher: &Fetcher,
     interval: u64,
+    may_visit: bool,
 ) -> bool {
     check_dialability(node, peering, fetcher);
-    if are_holders_sufficient(node, peering, fetcher, interval, |_| true) {
+    let witnesses = Witnesses::list_connected(node, peering, fetcher, interval);
+    if witnesses.are_holders_sufficient(|_| true) {
         return true;
     }
-    let (witnesses, _) = poll_witnesses(node, peering, fetcher, interval, |_, _| true);
-    if count_holders(node, peering, interval, &witnesses).excess_count > 0 {
-        let epoch = node.local.find_epoch(get_interval_heights(interval).start);
+    let (epoch, rule) = (witnesses.epoch, node.config.get_saved_rule());
+    if witnesses.count_holders(|_| true).excess_count > 0 {
         peering.dial_unconfirmed_holders(node.now, epoch);
     }
-    false
+    may_visit && peering.iter_undialed_records().next().is_some() && {
+        let mut holders = list_holders(node, peering, fetcher, epoch, &VerifiedHolders::new());
+        holders.extend(peering.iter_undialed_records().map(describe_record));
+        rule.count_holders(&holders).get_verdict(&rule.coding) != Verdict::NotSaved
+    }
 }
 
 impl ShardGroup {
@@ -96,21 +130,29 @@ impl ShardGroup {
 }
 
 impl Responses {
-    /// The groups whose holders suffice, and keep enough distinct shards if any 40% of them are lost.
-    fn list_saved_groups(
+    /// The connected and the visited witnesses. A key counts once.
+    fn list_witnesses<'a>(
         &self,
-        node: &NodeState,
-        peering: &Peering,
+        node: &'a NodeState,
+        peering: &'a Peering,
         fetcher: &Fetcher,
         interval: u64,
-    ) -> Vec<(BundleRoot, &ShardGroup)> {
+    ) -> Witnesses<'a> {
+        let mut witnesses = Witnesses::list_connected(node, peering, fetcher, interval);
+        let connected_keys = BTreeSet::from_iter(fetcher.peers.iter().map(|(_, peer)| peer.info.key));
+        let visited = (self.visited_witnesses.values().map(|&(witness, _)| witness))
+            .filter(|witness| !connected_keys.contains(&witness.key) && !peering.is_banned(witness.key));
+        witnesses.witnesses.extend(visited);
+        witnesses
+    }
+
+    /// The groups whose holders suffice, and keep enough distinct shards if any 40% of them are lost.
+    fn list_saved_groups(&self, witnesses: &Witnesses) -> Vec<(BundleRoot, &ShardGroup)> {
         let mut groups = self.list_groups();
         groups.retain(|(_, group)| {
             let sources = group.list_sources();
             group.count_distinct_holders() >= DATA_SHARD_COUNT + group.iter_counted_indices().count() * 2 / 5
-                && are_holders_sufficient(node, peering, fetcher, interval, |source| {
-                    sources.contains(&source)
-                })
+                && witnesses.are_holders_sufficient(|source| sources.contains(&source))
         });
         groups
     }
@@ -125,7 +167,8 @@ impl Responses {
         interval: u64,
     ) -> Vec<(BundleRoot, BundleRetention)> {
         let raw_heights = node.local.certificates.get_summary(interval).raw_heights;
-        let saved_groups = self.list_saved_groups(node, peering, fetcher, interval);
+        let witnesses = self.list_witnesses(node, peering, fetcher, interval);
+        let saved_groups = self.list_saved_groups(&witnesses);
         let (mut saved_heights, mut needed_groups) = (HeightMask::default(), Vec::new());
         for &(root, group) in &saved_groups {
             if group.heights.overlaps(!saved_heights) {
@@ -136,9 +179,7 @@ impl Responses {
         // Only nodes that still hold some of these certificates raw take part, and a merged bundle needs most nodes.
         let raw_holders = self.list_raw_holders(|heights| heights.overlaps(saved_heights));
         if needed_groups.len() > MAX_BUNDLES_PER_INTERVAL
-            && poll_witnesses(node, peering, fetcher, interval, |source, _| raw_holders.contains(&source))
-                .1
-                .is_majority()
+            && witnesses.count_votes(|source| raw_holders.contains(&source)).is_majority()
         {
             needed_groups.retain(|(_, group)| group.heights.overlaps(!raw_heights));
             return needed_groups.into_iter().map(|(root, _)| (root, BundleRetention::Raw)).collect();
@@ -156,11 +197,11 @@ impl Responses {
         interval: u64,
         heights: HeightMask,
     ) -> HeightMask {
-        let saved_groups = self.list_saved_groups(node, peering, fetcher, interval).into_iter();
+        let witnesses = self.list_witnesses(node, peering, fetcher, interval);
+        let saved_groups = self.list_saved_groups(&witnesses).into_iter();
         let heights = saved_groups.fold(heights, |mask, (_, group)| mask - group.heights);
         let raw_holders = self.list_raw_holders(|raw_heights| (heights - raw_heights).is_empty());
-        let is_saved_raw =
-            are_holders_sufficient(node, peering, fetcher, interval, |source| raw_holders.contains(&source));
+        let is_saved_raw = witnesses.are_holders_sufficient(|source| raw_holders.contains(&source));
         if is_saved_raw { HeightMask::default() } else { heights }
     }
 
@@ -174,6 +215,7 @@ impl Responses {
         interval: u64,
         held_roots: &[BundleRoot],
     ) -> HeightMask {
+        let witnesses = self.list_witnesses(node, peering, fetcher, interval);
         let is_supported = |group: &&ShardGroup| {
             let mut dissenters =
                 self.list_raw_holders(|raw_heights| (group.heights - raw_heights).is_empty());
@@ -181,9 +223,7 @@ impl Responses {
             dissenters.extend(supersets.flat_map(ShardGroup::list_sources));
             let dissenters = &dissenters - &group.list_sources();
             group.count_distinct_holders() >= DATA_SHARD_COUNT
-                && !poll_witnesses(node, peering, fetcher, interval, |source, _| dissenters.contains(&source))
-                    .1
-                    .exceeds_liar_fraction()
+                && !witnesses.count_votes(|source| dissenters.contains(&source)).exceeds_liar_fraction()
         };
         let pruned_heights = node.local.certificates.get_summary(interval).get_pruned_heights();
         let groups = held_roots.iter().filter_map(|root| self.groups.get(root));

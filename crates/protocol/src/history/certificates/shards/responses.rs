@@ -5,17 +5,20 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use cistern_code::certificates::{
     BundleRoot, CertificateShard, DATA_SHARD_COUNT, HeightMask, MAX_BUNDLES_PER_INTERVAL,
 };
 
+use super::proof::Witness;
+use crate::fetch::Peer;
 use crate::peers::Peering;
 use crate::state::fetcher::Fetcher;
-use crate::state::holders::is_permanent;
+use crate::state::holders::{MAX_CHALLENGE_DURATION, is_permanent};
 use crate::state::node::NodeState;
 use crate::wire::certificate_job::{BundleRetention, IntervalReport, ShardSet};
-use crate::wire::ids::ConnectionId;
+use crate::wire::ids::{ConnectionId, PeerKey};
 use crate::witnesses::Quota;
 
 /// The shards that are taken from one response. A later fetch takes the others.
@@ -103,12 +106,21 @@ pub(super) struct Responses {
     responders: BTreeMap<ConnectionId, Responder>,
     pub(super) groups: BTreeMap<BundleRoot, ShardGroup>,
     quota: Quota,
+    /// The witnesses whose visit the tour has closed, whether or not they have responded, each with the time of that.
+    pub(super) visited_witnesses: BTreeMap<PeerKey, (Witness, Duration)>,
+    visit_count: usize,
 }
 
 impl Responses {
     pub(super) fn new(node: &NodeState) -> Self {
         let quota = Quota::new(node.config.max_holders_per_subnet);
-        Self { responders: BTreeMap::new(), groups: BTreeMap::new(), quota }
+        Self {
+            responders: BTreeMap::new(),
+            groups: BTreeMap::new(),
+            quota,
+            visited_witnesses: BTreeMap::new(),
+            visit_count: 0,
+        }
     }
 
     /// Replaces the earlier response of `source`, if any. Returns whether a further address group has sent a shard.
@@ -139,6 +151,34 @@ impl Responses {
             self.groups.entry(root).or_default().add_shard(source, is_counted, shard);
         }
         is_progress
+    }
+
+    pub(super) fn record_visit(
+        &mut self,
+        node: &NodeState,
+        peering: &Peering,
+        interval: u64,
+        connection: ConnectionId,
+        peer: &Peer,
+    ) {
+        self.visit_count += 1;
+        let witness = Witness::from_peer(node, peering, interval, connection, peer);
+        self.visited_witnesses.extend(witness.map(|witness| (peer.info.key, (witness, node.get_time()))));
+    }
+
+    pub(super) fn count_visits(&self) -> usize {
+        self.visit_count
+    }
+
+    /// Forgets the visited witnesses that have reconnected, and those that a challenge would no longer count.
+    pub(super) fn expire_visits(&mut self, node: &NodeState, fetcher: &Fetcher) {
+        let visited = &mut self.visited_witnesses;
+        visited.retain(|_, (_, visited_at)| node.get_time() <= *visited_at + MAX_CHALLENGE_DURATION);
+        for (connection, peer) in fetcher.peers.iter() {
+            if visited.get(&peer.info.key).is_some_and(|(witness, _)| witness.connection != connection) {
+                visited.remove(&peer.info.key);
+            }
+        }
     }
 
     pub(super) fn has_response(&self, source: ConnectionId) -> bool {
