@@ -1,13 +1,13 @@
 //! Measures real node processes on the header chain of a 14 TB ledger: `long-chain PATH_OF_CISTERN`.
 //!
-//! The chain has no bodies. For the idle measurement each epoch gets a slice file of 16-byte droplets, so the
+//! The chain has no bodies. On the server each epoch gets a slice file of 16-byte droplets, so that
 //! node's indexes have their real size and the scrub reads less than it would.
 
 mod directory;
 
 use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -36,7 +36,9 @@ impl NodeProcess {
         drop(listeners);
         command.current_dir(directory).args(["node", "--genesis", "genesis.toml", "--data-dir", name]);
         command.args([format!("--listen={listen_address}"), format!("--api={api_address}")]);
-        command.args(seed.map(|seed| format!("--peer={seed}"))).stderr(Stdio::null());
+        // A full newcomer exits unless its volume has 174 GB free for a slice, which this chain cannot supply.
+        command.args(seed.iter().flat_map(|seed| [format!("--peer={seed}"), "--role=reader".to_owned()]));
+        command.env("RUST_LOG", "error");
         Ok(Self { started_at: Instant::now(), child: command.spawn()?, listen_address, api_address })
     }
 
@@ -107,7 +109,7 @@ fn main() -> Result<()> {
     let binary = std::env::args_os().nth(1).context("usage: long-chain PATH_OF_CISTERN")?;
     let (binary, directory) = (PathBuf::from(binary).canonicalize()?, tempfile::tempdir()?);
     let genesis = store_headers(directory.path(), "server")?;
-    measure_header_sync(&binary, directory.path())?;
     store_slices(&directory.path().join("server"), &genesis)?;
+    measure_header_sync(&binary, directory.path())?;
     measure_idle_node(&binary, directory.path())
 }
