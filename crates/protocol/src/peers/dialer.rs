@@ -31,6 +31,10 @@ const SLOW_DIAL_DELAY: Duration = Duration::from_secs(1);
 const MAX_DIALS_PER_MISSING_PEER: usize = 3;
 const MAX_PENDING_DIAL_COUNT: usize = 480;
 
+/// Each refusal takes one of those dials, and this many return each second. A full network admits about as many, and a
+/// refused handshake costs the uplink that joiners wait for (journal/inbound-slots.md).
+const REFUSALS_PER_S: usize = 4;
+
 /// Once this many dials are slow, the dials in progress are limited to this many, plus a credit for each connection
 /// opened in `DIAL_CREDIT_TIME`. That is about 2 s of what the host completes. Without the limit, hundreds of
 /// handshakes share too little CPU, all time out and are all repeated (journal/scale-runs.md).
@@ -69,6 +73,7 @@ pub(super) struct Dialer {
     pub unconfirmed_peers: BTreeSet<ConnectionId>,
     last_confirmation_at: Duration,
     budget: TokenBucket,
+    refusal_budget: TokenBucket,
     last_round_at: Duration,
     pub next_round_at: Duration,
     pub next_rotation_at: Duration,
@@ -88,6 +93,7 @@ impl Dialer {
             unconfirmed_peers: BTreeSet::new(),
             last_confirmation_at: now,
             budget: TokenBucket::new(now, DIAL_BURST_COUNT),
+            refusal_budget: TokenBucket::new(now, MAX_PENDING_DIAL_COUNT),
             last_round_at: now,
             next_round_at: now,
             next_rotation_at: now + IDLE_ROTATION_INTERVAL / 2,
@@ -131,6 +137,12 @@ impl Dialer {
     pub(super) fn finish_dial(&mut self, address: SocketAddr) -> Option<Source> {
         self.request_round();
         self.pending.remove(&address).map(|(_, source)| source)
+    }
+
+    /// Notes that a dialed peer had no free inbound slot.
+    pub(super) fn note_refusal(&mut self, now: Duration) {
+        self.refusal_budget.refill(now, REFUSALS_PER_S);
+        self.refusal_budget.consume(1);
     }
 
     /// Notes that a query was answered on a connection with the round-trip time `rtt`.
@@ -286,6 +298,7 @@ impl Peering {
             )
             .min(self.count_free_sockets(now))
             .min(MAX_PENDING_DIAL_COUNT.saturating_sub(self.iter_attempt_times().count()))
+            .min(self.dialer.refusal_budget.refill(now, REFUSALS_PER_S).saturating_sub(prompt_count))
             .min(self.count_free_window(now))
             .min(self.dialer.budget.refill(now, (target_count / 4).max(4)));
         let mut next_round_at = now + LIMITED_ROUND_INTERVAL;

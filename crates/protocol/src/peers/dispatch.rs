@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::handshake::sanitize_reason;
+use super::inbound_slots::REFUSAL_REASON;
 use super::standing::Side;
 use super::{Peering, send_message};
 use crate::wire::event::{Action, Actions};
@@ -37,6 +38,11 @@ impl Peering {
         let Some(connection) = self.connections.get_mut(id) else { return Ok(()) };
         match message {
             PeeringMessage::Goodbye(reason) => {
+                if reason == REFUSAL_REASON
+                    && self.connections.get(id).is_some_and(|peer| peer.info.is_outbound)
+                {
+                    self.dialer.note_refusal(now);
+                }
                 self.remove_connection(
                     now,
                     id,

@@ -21,7 +21,8 @@ const FORCED_EVICTION_INTERVAL: Duration = Duration::from_secs(1);
 const SLOTS_PER_HANDSHAKE: usize = 8;
 
 const EVICTION_REASON: &str = "evicted at the inbound connection limit";
-const REFUSAL_REASON: &str = "no inbound slot is free";
+/// The goodbye of a full node. Its receiver compares the text, so it is part of the protocol.
+pub(super) const REFUSAL_REASON: &str = "no inbound slot is free";
 
 impl Peering {
     /// Closes a connection if the new inbound connection `id` exceeds the limit of its subnet, or that on handshakes.

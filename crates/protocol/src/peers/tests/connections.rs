@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::network::{Network, RTT, create_address};
 use crate::peers::bans::{BanList, MAX_BAN_COUNT};
-use crate::peers::{PeerInfo, PeeringStatus};
+use crate::peers::{Demand, PeerInfo, PeeringStatus};
 use crate::wire::ids::{ConnectionId, PeerKey};
 use crate::wire::peering_message::PeeringMessage;
 
@@ -229,6 +229,28 @@ fn expired_leases_and_dialers_of_the_earlier_release_admit_at_once() {
         network.run_until(RTT * 5, |_| false);
         assert_eq!(list_clients(&network).range(81..).count(), 10, "is_expired: {is_expired}");
     }
+}
+
+#[test]
+fn joiners_of_a_full_network_dial_about_as_often_as_it_admits_them() {
+    let mut network = Network::default();
+    for index in 0..150 {
+        network.add_custom_node(create_address(index), vec![create_address(0)], &[], |config| {
+            config.max_inbound_count = 16
+        });
+    }
+    network.run_for_s(20);
+    let joiners = Vec::from_iter((0..100).map(|_| add_client(&mut network)));
+    for &index in &joiners {
+        network.nodes[index].peering.set_demand(Demand { outbound_count: 400, ..Demand::default() });
+    }
+    network.run_for_s(60);
+    joiners.iter().for_each(|&index| network.nodes[index].dialed.clear());
+    network.run_for_s(20);
+    let dial_count = joiners.iter().map(|&index| network.nodes[index].dialed.len()).sum::<usize>();
+    let dials_per_s = dial_count / joiners.len() / 20;
+    assert!((4..=8).contains(&dials_per_s), "{dials_per_s}");
+    assert!(joiners.iter().all(|&index| !network.nodes[index].peers.is_empty()));
 }
 
 #[test]
