@@ -19,6 +19,20 @@ The decision moved from the TLS handshake to the hello, which has the capability
 it no longer evicts anyone. The first build made 60 nodes with one seed of 8 slots miss their 4 s: a refused node got an empty
 response and waited 4 to 8 s. A node with no peers now retries within 1 s after a connection that short.
 
+## A network with too few slots
+
+On [500 machines](scale-runs.md#the-stampede-behind-routers), 2,000 joiners sought 400 peers each among 1,500 dialable nodes, which have 320 slots. The retry time of
+4 to 8 s applies to one address, and a joiner knew 1,500, so each dialed 45 times a second. A holder completed 90 handshakes a second and admitted about 6.
+The simulations had not shown it, since none had more joiners than a node has slots.
+
+| Option | Verdict |
+| --- | --- |
+| 1,000 slots | Not built. They come out of the same memory as a joiner's outbound connections, pass what home routers track, and only move the size at which it happens. |
+| Charge a refusal to the budget of dials | Not built. That budget is spent as it refills, so a refusal finds nothing to take. |
+| A refusal takes one of the 480 dials in progress, and four return each second | Chosen. Without refusals nothing changes. Liars that refuse slow a joiner only after 480 refusals, and to 12 dials a second if they are a third. |
+
+The test is `joiners_of_a_full_network_dial_about_as_often_as_it_admits_them`.
+
 ## Confirmed addresses
 
 The first hop decides. An address that only its owner has named is withheld until a dial-back has reached it, which delays its spread by two
@@ -36,6 +50,6 @@ A retraction of the record was rejected, since it would have to reach every book
 - Another protocol version or genesis is refused; `dropped_peers` names the difference.
 - A node has 320 inbound slots. Once they are full, half are protected: one peer of each subnet, the most useful and oldest first. The
   others are leases of 30 s. A new peer takes an expired lease, or one of a subnet that has two more than its own. Otherwise one peer a
-  second is admitted, and the others get their addresses and dial again after 4 to 8 s. A peer that runs 0.2.0 is always admitted.
+  second is admitted, and the others get their addresses and dial again after 4 to 8 s. After 480 refusals, a dialer causes only four a second. A peer that runs 0.2.0 is always admitted.
 - `--max-connections` bounds all connections and dials, of which inbound and introduced peers get two fifths.
 - A ban applies to the key until a restart, and to its socket address for an hour.
