@@ -25,6 +25,8 @@ pub struct JoinProfile {
     pub holder_limit_s: Option<Percentiles>,
     /// Its time to ready over that limit.
     pub holder_limit_ratio: Option<Percentiles>,
+    /// The same if each holder divides its uplink equally among the joiners that can reach it, where that takes longer.
+    pub reachable_share_ratio: Option<Percentiles>,
 }
 
 impl JoinProfile {
@@ -42,14 +44,17 @@ impl JoinProfile {
         });
         let copies = joins.filter(|(node, _)| !world.plans[node.index].is_rebuilding());
         let limits = Vec::from_iter(
-            copies.filter_map(|(node, ready_s)| Some((compute_holder_limit_s(world, nodes, node)?, ready_s))),
+            copies.filter_map(|(node, ready_s)| Some((compute_holder_times_s(world, nodes, node)?, ready_s))),
         );
         Self {
             time_left_error: Percentiles::compute(errors),
             first_time_left_error: Percentiles::compute(first_errors),
-            holder_limit_s: Percentiles::compute(limits.iter().map(|&(limit_s, _)| limit_s)),
+            holder_limit_s: Percentiles::compute(limits.iter().map(|&((limit_s, _), _)| limit_s)),
             holder_limit_ratio: Percentiles::compute(
-                limits.iter().map(|(limit_s, ready_s)| ready_s / limit_s),
+                limits.iter().map(|((limit_s, _), ready_s)| ready_s / limit_s),
+            ),
+            reachable_share_ratio: Percentiles::compute(
+                limits.iter().map(|&((limit_s, share_s), ready_s)| ready_s / limit_s.max(share_s)),
             ),
         }
     }
@@ -59,8 +64,8 @@ fn compute_error(&(elapsed_s, time_left_s): &(f64, f64), ready_s: f64) -> f64 {
     (time_left_s / (ready_s - elapsed_s) - 1.0).abs()
 }
 
-/// Returns `None` if `joiner` can reach no honest stored holder of its id.
-fn compute_holder_limit_s(world: &World, nodes: &[Node], joiner: &Node) -> Option<f64> {
+/// Returns the limit of `joiner` and its time with equal shares, or `None` if it can reach no honest stored holder of its id.
+fn compute_holder_times_s(world: &World, nodes: &[Node], joiner: &Node) -> Option<(f64, f64)> {
     let blocks = &world.chain.blocks;
     let coded_bytes =
         blocks.get_body_bytes(0..blocks.get_coded_block_count(joiner.observer.lacked_heights.end));
@@ -73,11 +78,17 @@ fn compute_holder_limit_s(world: &World, nodes: &[Node], joiner: &Node) -> Optio
         .partition(|plan| plan.group.is_joiner());
     let own_plan = &world.plans[joiner.index];
     let get_uplink_bytes_per_s = |plan: &&NodePlan| get_bytes_per_s(plan.profile.uplink_mbit);
-    let reachable = holders.iter().filter(|plan| {
-        own_plan.group.inbound || plan.group.inbound || own_plan.profile.can_punch_hole(plan.profile.address)
-    });
-    let own_bytes_per_s =
-        get_bytes_per_s(own_plan.profile.downlink_mbit).min(reachable.map(get_uplink_bytes_per_s).sum());
+    let can_connect = |joiner: &NodePlan, holder: &NodePlan| {
+        joiner.group.inbound || holder.group.inbound || joiner.profile.can_punch_hole(holder.profile.address)
+    };
+    let reachable = holders.iter().filter(|holder| can_connect(own_plan, holder));
+    let own_bytes_per_s = get_bytes_per_s(own_plan.profile.downlink_mbit)
+        .min(reachable.clone().map(get_uplink_bytes_per_s).sum());
     let shared_bytes_per_s = holders.iter().map(get_uplink_bytes_per_s).sum::<f64>() / joiners.len() as f64;
-    (own_bytes_per_s > 0.0).then(|| slice_bytes / own_bytes_per_s.min(shared_bytes_per_s))
+    let shares = reachable.map(|holder| {
+        get_uplink_bytes_per_s(holder)
+            / joiners.iter().filter(|joiner| can_connect(joiner, holder)).count() as f64
+    });
+    (own_bytes_per_s > 0.0)
+        .then(|| (slice_bytes / own_bytes_per_s.min(shared_bytes_per_s), slice_bytes / shares.sum::<f64>()))
 }

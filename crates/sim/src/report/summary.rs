@@ -127,6 +127,7 @@ fn write_milestones(formatter: &mut Formatter<'_>, profile: &GroupProfile) -> fm
         ("first estimate", profile.joins.first_time_left_error),
         ("holder limit s", profile.joins.holder_limit_s),
         ("time over that", profile.joins.holder_limit_ratio),
+        ("time over share", profile.joins.reachable_share_ratio),
     ] {
         let Some(values) = values else { continue };
         writeln!(
