@@ -98,3 +98,28 @@ Two findings were the simulator's own mistakes:
   partial raw copy of an epoch that came from droplets is intended.
 - A joiner that started while every honest node was down got only a liar as its seed, and banned it. The testnet gives
   it the addresses of nodes that are down, and now the simulator does too.
+
+## Figures that the manual no longer has
+
+The manual keeps only figures of the current code. These were not measured again in the same form.
+
+| Figure | Method | Why not |
+| --- | --- | --- |
+| `greedy-third`: 38.6 to 46.3 s by the kind of greedy request, downloading 1.01 to 1.09 times | `--tick-ms 5` at 8f139df | Only the committed scenario ran again, in 43.6 s. |
+| With 6f1e2f3: `returning` 490 s, `returning-small` 257, `returning-undialable` 313, `returning-many` 314, `dunmere-undialable-joiners` 246 | `--tick-ms 5 --max-address-count 512` | They are the earlier release's, and deterministic. |
+| `dunmere`: 136 s with a limit of 103, and a lag of 9 | The same, on a development build between 00a09d33 and c1b35e7d | It takes 151 s at 6c708d48. The cause of that loss is not traced. |
+| 7 million headers: a full node syncs in 5.8 (5.5–6.6) s, and idles in 21 MiB | `long-chain` at 9c8b573 | A full newcomer now exits without 174 GB of free disk space, so the experiment's newcomers are readers. |
+
+The components looked slower than at 9c8b573 on an idle Zen 3 (decoding 2.73 GB/s, serving 0.88 CPU s/GB, import 3.84 GB/s). 6f1e2f3 ran
+alternately and is within the noise of them; 9c8b573 did not run on that host. Three runs each, in their order, with the 1,000 processes of
+`reads.toml` on 16 other cores:
+
+| | 6f1e2f3 | 8d5486ef |
+| --- | --- | --- |
+| CPU time that the host withheld, s | 1, 141, 606 | 1, 640, 101 |
+| Decoding, GB/s | 2.52, 2.40, 1.43 | 2.65, 2.20, 1.77 |
+| Serving, CPU s/GB | 1.23, 1.40, 1.65 | 1.25, 1.77, 1.64 |
+| Import of 3 GB from a file, GB/s | 2.16, 2.11, 1.49 | 2.61, 2.05, 2.19 |
+| From a pipe | 0.75, 1.40, 0.81 | 1.68, 0.85, 1.27 |
+| First read, p50, s | 1.18, 1.17, 1.42 | 1.16, 1.43, 1.19 |
+| Header sync of a full node, s; idle MiB | 6.8, 6.4, 12.4; 31 | Timed out for lack of disk space |
