@@ -72,7 +72,7 @@ needs the visited peers again waits until the tour has reached every address, si
 
 | User | Sockets | What outlasts a visit |
 | --- | --- | --- |
-| A proof of shards | 64 | The witness, whether or not it responded, for 10 minutes. A key counts once. A failed proof waits 15 s, doubling to 30 minutes, unless the connected peers suffice. |
+| A proof of shards | 64 | The witness, whether or not it responded, for 10 minutes. A key counts once. |
 | A read, adoption, verification or audit of shards | 128 | The shard. Up to 16 holders of raw certificates stay for the fallback. A read replaces no visit while the awaited peers suffice, so the next interval finds the same holders. |
 | The search for a missing certificate | 128 | Nothing. It repeats every 10 minutes. |
 | A repair | The audit's, and the holders that its peel dials | The audit's live slices select the rarest symbols. It sees the repair droplets of at most 112 holders, and [the anchor hardly matters](repair.md). |
@@ -81,9 +81,12 @@ needs the visited peers again waits until the tour has reached every address, si
 With 210 scripted holders, a third of them lying (`durability/visits.rs`), a proof and a read each held 208 sockets before, and now stay within 64 and 128.
 
 - The old proof replaced silent witnesses as suspects, which removed them from the total. So 112 holders among 240 witnesses passed as a majority. A
-  visited witness now stays.
+  visited witness now stays; with standing connections, the weakness [remains](../docs/known-issues.md#suspected).
 - The first version described a witness after its connection had closed, and so found none permanent. No proof succeeded.
 - The first threshold for a backlog was 16 intervals. A raw window of six hours has 17, so every following node would have had one.
+- A failed proof first repeated its tour with a backoff. In `differing_certificates_never_pruned`, 2 of 141 nodes had then pruned after 120 s, on four
+  contended cores: variants converge by one exchange for each failure. The node now keeps standing connections from a failure to the next success,
+  and all 141 prune. Each downloads 74 MiB, against 59 before the tour (one run each).
 - A proof costs a handshake for each holder, where a small network used to share one full mesh. That matters only to tests with hundreds of nodes on a few cores.
 
 ## Not ported
@@ -92,5 +95,6 @@ With 210 scripted holders, a third of them lying (`durability/visits.rs`), a pro
 | --- | --- | --- |
 | The certificates of over 64 intervals, after a join or an import | 400 | A tour serves 8 intervals, so 55,000 would take 1.8 million dials. |
 | `verify --archive` | 400 | The same |
+| Proofs of shards after a failed one | 400 | They ask the same peers until their certificates agree. |
 | The rebuild of a missed or damaged epoch | 400 | A peel needs about 125 slices at one time. |
 | A drain without named successors | 128 | Only connected successors count, by design. |

@@ -9,7 +9,7 @@ use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
 
 impl Certificates {
-    /// An epoch whose holders are needed for so many intervals that they stay connected.
+    /// An epoch whose holders are asked so often that they stay connected.
     pub(crate) fn find_backlog_epoch(&self, node: &NodeState) -> Option<u64> {
         let interval = (self.shards.find_fetched_interval(node))
             .or(self.deliveries.find_search(node).map(|(interval, _)| interval))

@@ -191,8 +191,11 @@ fn visited_witnesses_without_a_shard_stay_in_the_total_of_a_proof() {
         network
             .listeners
             .extend((1..241).map(|index| (index, (index, if index % 15 < 7 { Honest } else { behavior }))));
-        network.add_records(1..241).run_for(25);
-        assert!(network.dial_count >= 239, "{behavior:?}: {}", network.dial_count);
+        network.add_records(1..241);
+        while network.run_for(1).dial_count < 239 {
+            assert!(network.elapsed.as_secs() < 60, "{behavior:?}: {}", network.dial_count);
+        }
+        network.run_for(7);
         assert_eq!(network.bundle_retentions, [], "{behavior:?}");
     }
 }
@@ -224,4 +227,12 @@ fn draw_of_clocks_stays_within_the_socket_limit() {
     add_listeners(&mut network, 1..200, Honest).run_for(15);
     assert!(network.dial_count >= 16, "{}", network.dial_count);
     assert!(network.max_socket_count <= MAX_SOCKET_COUNT, "{}", network.max_socket_count);
+}
+
+#[test]
+fn proof_of_certificate_shards_keeps_its_connections_after_a_failure() {
+    let mut network = create_certificate_holder(true);
+    add_listeners(add_listeners(&mut network, 1..100, Honest), 100..121, Corrupt).run_for(8);
+    assert!(network.max_socket_count <= MAX_SOCKET_COUNT, "{}", network.max_socket_count);
+    assert!(network.run_for(20).socket_count > 100, "{}", network.socket_count);
 }

@@ -54,8 +54,7 @@ impl Shards {
                 self.copier.record_check_failure(node, fetch.interval);
                 self.audit.intervals.insert(fetch.interval..fetch.interval + 1)
             }
-            Purpose::Prune => self.proof_backoff.record_failure(node.get_time()),
-            Purpose::Archive => {}
+            Purpose::Archive | Purpose::Prune => {}
         }
         false
     }

@@ -128,7 +128,11 @@ impl ShardFetch {
 
     /// The time in which a count of holders waits for visits is no part of its timeout.
     pub(super) fn restart_timeout(&mut self, now: Duration) {
-        (self.progress_at, self.fallback_at) = (now, now);
+        self.progress_at = now;
+        // The fallback of an audit stores certificates raw, which only a complete count justifies.
+        if self.purpose == Purpose::Audit {
+            self.fallback_at = now;
+        }
     }
 
     pub(super) fn has_failed(&self, node: &NodeState, fetcher: &Fetcher) -> bool {

@@ -24,7 +24,6 @@ use rand::RngExt;
 use rangemap::RangeSet;
 
 use self::audit::ShardAudit;
-use self::backoff::Backoff;
 use self::cache::RecoveryCache;
 use self::copy::{ShardCopier, list_epoch_intervals};
 use self::fetch::{DIAL_TIME, ShardFetch};
@@ -104,8 +103,6 @@ pub(super) struct Shards {
     /// Whether the raw certificates exceed [`MAX_EXCESS_BYTES`], or did before the prunes that are in progress.
     is_pruning: bool,
     cursors: [Cursor; PURPOSES.len()],
-    /// It delays only the proofs that need visits.
-    proof_backoff: Backoff,
     cache: RecoveryCache,
     offers: Offers,
     audit: ShardAudit,
@@ -334,9 +331,6 @@ impl Shards {
             fetch.purpose = Purpose::Read;
         } else if !self.is_needed(node, previous, interval) {
             self.cursors[previous as usize].has_failed = false;
-            if previous == Purpose::Prune {
-                self.proof_backoff = Backoff::default();
-            }
             fetch.purpose = Purpose::Prune;
             if !(self.is_needed(node, Purpose::Prune, interval)
                 && self.has_capacity(node, Purpose::Prune)
@@ -357,7 +351,7 @@ impl Shards {
         fetcher: &Fetcher,
         interval: u64,
     ) -> bool {
-        prepare_proof(node, peering, fetcher, interval, self.proof_backoff.has_elapsed(node.get_time()))
+        prepare_proof(node, peering, fetcher, interval, !self.cursors[Purpose::Prune as usize].has_failed)
     }
 
     /// Each purpose may have one fetch in any case.

@@ -24,7 +24,12 @@ impl Shards {
         !self.fetches.is_empty()
     }
 
+    /// Whether the same peers must be asked many times: for many intervals, or until their certificates agree after a
+    /// failed proof.
     pub(in crate::history::certificates) fn has_backlog(&self, node: &NodeState) -> bool {
+        if self.is_pruning && self.cursors[Purpose::Prune as usize].has_failed {
+            return true;
+        }
         let count_intervals =
             |intervals: &RangeSet<u64>| intervals.iter().map(|run| run.end - run.start).sum::<u64>();
         let local = &node.local.certificates;
