@@ -38,7 +38,7 @@ pub(super) struct Connection {
     pub last_activity_at: Duration,
     pub ping_sent_at: Option<Duration>,
     pub next_reachability_check_at: Duration,
-    /// Before this time, the peer ignores a further request of this node for a dial-back.
+    /// Before this time, the peer ignores a further request of this node for a dial-back; 0 before the first.
     pub serves_dial_back_at: Duration,
     /// Orders peers by when they last supplied verified data; 0 if they never did.
     pub useful_sequence: u64,
@@ -91,7 +91,7 @@ impl Connection {
             last_activity_at: now,
             ping_sent_at: None,
             next_reachability_check_at: now,
-            serves_dial_back_at: now,
+            serves_dial_back_at: Duration::ZERO,
             useful_sequence: 0,
             client_until: Duration::ZERO,
             capabilities: 0,

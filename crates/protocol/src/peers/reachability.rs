@@ -386,12 +386,11 @@ impl Peering {
             .map(|(id, connection)| (connection.info.subnet, id));
         let is_ip_confirmed =
             state.unconfirmed_port.as_ref().is_some_and(|port| now < port.ip_confirmed_until);
-        // An ignored request gives no result, and still doubles the interval.
-        let is_rate_limited =
-            |id: &ConnectionId| self.connections.get(*id).is_some_and(|peer| now < peer.serves_dial_back_at);
+        // Each request doubles the interval. The peer that was asked last would ignore it, or repeat its failure.
+        let get_serving_time = |id: &ConnectionId| self.connections.get(*id).map(|peer| peer.serves_dial_back_at);
         if let Some(address) = state.get_address()
             && let Some(id) =
-                draw_by_subnet(observers, &mut self.random).into_iter().min_by_key(is_rate_limited)
+                draw_by_subnet(observers, &mut self.random).into_iter().min_by_key(get_serving_time)
         {
             send_message(actions, id, PeeringMessage::DialBack(address.port()));
             if let Some(peer) = self.connections.get_mut(id).filter(|peer| now >= peer.serves_dial_back_at) {

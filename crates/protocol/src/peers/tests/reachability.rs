@@ -110,6 +110,27 @@ fn advertised_port_that_the_only_outbound_peer_cannot_dial_is_dialable_once_othe
 }
 
 #[test]
+fn dial_back_goes_to_a_new_peer_before_the_seed_whose_dial_backs_have_failed() {
+    for random_seed in 0..16 {
+        let mut network = Network::default();
+        network.random_seed = random_seed;
+        network.add_node(&[]);
+        let index = add_node(&mut network, |config| config.advertise = Some(create_address(1)));
+        network.nodes[index].accepts_inbound = false;
+        network.run_for_s(110);
+        assert_eq!(get_status(&network, index).is_dialable, Some(false));
+        // Only the new peer's connection passes, so a further dial-back of the seed would fail.
+        network.nodes[index].accepts_inbound = true;
+        network.add_node(&[index]);
+        let is_connected = |network: &Network| network.nodes[index].peers.len() == 2;
+        assert!(network.run_until(std::time::Duration::from_secs(5), is_connected).is_some());
+        network.nodes[index].accepts_inbound = false;
+        network.run_for_s(5);
+        assert_eq!(get_status(&network, index).is_dialable, Some(true), "random_seed {random_seed}");
+    }
+}
+
+#[test]
 fn wrong_advertised_port_of_a_seed_is_not_dialable_although_its_peers_ignore_dial_backs() {
     let mut network = Network::default();
     add_node(&mut network, |config| config.advertise = Some(SocketAddr::new(create_address(0).ip(), 7001)));
