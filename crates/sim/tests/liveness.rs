@@ -65,7 +65,7 @@ fn peers_that_were_overloaded_replace_dripping_ones() {
         write_stallers(15, "mode = 'drip'"),
         write_throttle("honest", 0.07, 60),
     ];
-    assert_seeds_ready_within(12, &tables, 60.0 + 15.0);
+    assert_seeds_ready_within(80, &tables, 60.0 + 15.0);
 }
 
 #[test]

@@ -406,9 +406,12 @@ impl Peers {
 
     /// Marks the slow, reliable peer that has been idle longest for a new measurement. If an overload has made all
     /// honest peers slower than one that drips, no estimate would ever select them again.
-    pub(super) fn probe_idle_peer(&mut self, now: Duration) {
+    ///
+    /// Unless `is_further`, a marked peer that has had no request yet may be chosen again, so marks do not accumulate.
+    pub(super) fn probe_idle_peer(&mut self, now: Duration, is_further: bool) {
         let slow = self.connected.iter_mut().filter(|(_, peer)| {
             peer.speed.seconds_per_byte > Speed::INITIAL.seconds_per_byte
+                && !(is_further && peer.is_probed)
                 && peer.is_idle()
                 && peer.is_reliable(now)
         });

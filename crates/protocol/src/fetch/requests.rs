@@ -38,6 +38,9 @@ const MAX_UNCOUNTED_EXCESS_BYTES: u64 = 4 << 10;
 /// While a rebuild waits this long for a droplet on a link that is half idle, one peer is probed in each interval.
 const MIN_PROBED_WAIT_S: f64 = 3.0;
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// A probe that is this many times as fast as the estimate starts further ones, since an overload slows many peers.
+const MIN_RECOVERY_FACTOR: f64 = 4.0;
+const PROBES_PER_RECOVERY: usize = 2;
 /// A request that is older than this is slow, whatever the typical latency is.
 const SLOW_REQUEST_S: f64 = 10.0;
 /// A certificate of all validators is this many times as long as that of a quorum.
@@ -306,16 +309,26 @@ impl Requests {
     ) -> Option<PendingRequest> {
         self.record_progress(now, peers, connection, id, payload_bytes);
         let (now_s, typical) = (now.as_secs_f64(), peers.typical);
+        let is_droplet_sized = 2 * payload_bytes >= self.droplet_bytes;
         let (pending, peer) = self.take(peers, connection, id)?;
         // A response that ends before `service_start_s` shows an overestimated round trip, and measures no rate.
-        if now_s >= peer.service_start_s {
-            peer.estimate.add_service_sample(now_s - peer.service_start_s, payload_bytes);
+        let (service_s, mut probe_count) = (now_s - peer.service_start_s, 0);
+        if service_s >= 0.0 {
+            // A probe replaces the estimate. An average with that of an overload would exclude the peer again.
+            if peer.is_probed && is_droplet_sized {
+                if MIN_RECOVERY_FACTOR * service_s < peer.estimate.get_speed(typical).get_service_time_s(payload_bytes) {
+                    probe_count = PROBES_PER_RECOVERY;
+                }
+                peer.estimate.clear_service_time();
+            }
+            peer.estimate.add_service_sample(service_s, payload_bytes);
         }
         (peer.speed, peer.is_probed) = (peer.estimate.get_speed(typical), false);
         (peer.service_start_s, peer.silence_start_s) = (now_s, now_s);
         peer.free_at_s = now_s + peer.speed.get_service_time_s(peer.outstanding_bytes);
         (peer.last_latency_s, peer.busy_count) = (now_s - pending.sent_at_s, 0);
-        if 2 * payload_bytes >= self.droplet_bytes {
+        (0..probe_count).for_each(|_| peers.probe_idle_peer(now, true));
+        if is_droplet_sized {
             self.window.last_delivered_request_s =
                 self.window.last_delivered_request_s.max(pending.sent_at_s);
         }
@@ -448,14 +461,20 @@ impl Requests {
             }
         }
         self.needs.remove_unused(now_s);
+        // Slow peers lower the estimate of the capacity to their own rate, so the link need not look half idle.
+        let min_probed_wait_s = match self.window.is_half_idle() {
+            true => MIN_PROBED_WAIT_S,
+            false if self.window.is_full => f64::INFINITY,
+            false => SLOW_REQUEST_S,
+        };
         let is_slow = |pending: &PendingRequest| {
             pending.requester == Requester::Rebuild
                 && !pending.is_cancelled
-                && pending.estimate_remaining_s(now) > MIN_PROBED_WAIT_S
+                && pending.estimate_remaining_s(now) > min_probed_wait_s
         };
-        if now >= self.next_probe_at && self.window.is_half_idle() && self.pending.values().any(is_slow) {
+        if now >= self.next_probe_at && self.pending.values().any(is_slow) {
             self.next_probe_at = now + PROBE_INTERVAL;
-            peers.probe_idle_peer(now);
+            peers.probe_idle_peer(now, false);
         }
         let live_requests = self.pending.values().filter(|pending| !pending.is_cancelled);
         self.busy_since.take_if(|_| live_requests.clone().next().is_none());
