@@ -316,7 +316,9 @@ impl Requests {
         if service_s >= 0.0 {
             // A probe replaces the estimate. An average with that of an overload would exclude the peer again.
             if peer.is_probed && is_droplet_sized {
-                if MIN_RECOVERY_FACTOR * service_s < peer.estimate.get_speed(typical).get_service_time_s(payload_bytes) {
+                if MIN_RECOVERY_FACTOR * service_s
+                    < peer.estimate.get_speed(typical).get_service_time_s(payload_bytes)
+                {
                     probe_count = PROBES_PER_RECOVERY;
                 }
                 peer.estimate.clear_service_time();

@@ -387,7 +387,8 @@ impl Peering {
         let is_ip_confirmed =
             state.unconfirmed_port.as_ref().is_some_and(|port| now < port.ip_confirmed_until);
         // Each request doubles the interval. The peer that was asked last would ignore it, or repeat its failure.
-        let get_serving_time = |id: &ConnectionId| self.connections.get(*id).map(|peer| peer.serves_dial_back_at);
+        let get_serving_time =
+            |id: &ConnectionId| self.connections.get(*id).map(|peer| peer.serves_dial_back_at);
         if let Some(address) = state.get_address()
             && let Some(id) =
                 draw_by_subnet(observers, &mut self.random).into_iter().min_by_key(get_serving_time)

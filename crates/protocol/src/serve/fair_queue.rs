@@ -164,6 +164,11 @@ impl FairQueue {
         requests
     }
 
+    /// Returns the requests that it has removed.
+    pub(super) fn remove_queue(&mut self, key: QueueKey) -> Vec<ClassifiedRequest> {
+        std::iter::from_fn(|| self.remove_at(key, 0)).collect()
+    }
+
     fn remove_at(&mut self, key: QueueKey, index: usize) -> Option<ClassifiedRequest> {
         let queue = self.queues.get_mut(&key)?;
         let request = queue.remove(index);

@@ -7,6 +7,7 @@ use std::net::IpAddr;
 use std::ops::Range;
 use std::time::Duration;
 
+use cistern_code::SLICE_DROPLET_COUNT;
 use rustc_hash::FxHashMap;
 
 use super::class::{Class, ClassifiedRequest};
@@ -26,6 +27,8 @@ const MAX_ADDRESS_COUNT: usize = 3584;
 const RECIPROCATION_FACTOR: u64 = 32;
 /// A read has fewer requests than this at one holder. Further ones for data that their client stores are spare.
 const MAX_READ_REQUEST_COUNT: usize = 4;
+/// Beyond this many, its first ones are spare too. A dozen such clients would else keep a joiner waiting for minutes.
+const MAX_STORING_REQUEST_COUNT: usize = SLICE_DROPLET_COUNT as usize;
 
 /// What the server knows of the sender of a request.
 #[derive(Clone, Copy, Debug)]
@@ -141,6 +144,15 @@ impl TieredQueue {
             }
             Class::Relay => Tier::Relay,
         };
+        if tier == Tier::Spare
+            && standing.stores_data
+            && self.count_requests(connection) >= MAX_STORING_REQUEST_COUNT
+        {
+            for earlier in self.queues[Tier::History as usize].remove_queue((connection, Class::Bulk)) {
+                self.queues[tier as usize]
+                    .push(connection, ClassifiedRequest { tier: Some(tier), ..earlier });
+            }
+        }
         request.tier = Some(tier);
         self.queues[tier as usize].push(connection, request);
     }

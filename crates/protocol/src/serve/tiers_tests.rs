@@ -103,6 +103,26 @@ fn client_that_stores_the_epoch_gets_a_full_share_of_its_first_droplets_and_then
 }
 
 #[test]
+fn clients_that_queue_more_than_a_slice_of_stored_data_do_not_delay_a_joiner() {
+    let (mut queue, mut classifier) = (TieredQueue::default(), Classifier::new());
+    let clients = [vec![(STORING, MAX_OUTSTANDING_REQUESTS); 16], vec![(STANDING, 8)]].concat();
+    for (index, (standing, request_count)) in (0..).zip(clients) {
+        let (connection, peer) = (ConnectionId(index), create_peer(ConnectionId(index)));
+        for id in 0..request_count {
+            let group = ClientGroup::from_ip(peer.address.ip());
+            let request = classifier.classify_request(group, RequestId(id.into()), DROPLET).unwrap();
+            queue.push((connection, &peer, standing), request);
+        }
+    }
+    let served = Vec::from_iter((0..9).map(|_| {
+        let (tier, key) = queue.find_key(|_, queue| queue.find_next(|_, _| true)).unwrap();
+        assert_eq!(queue.pop(tier, key).unwrap().tier, Some(tier));
+        key.0
+    }));
+    assert_eq!(served.iter().filter(|connection| connection.0 == 16).count(), 8, "{served:?}");
+}
+
+#[test]
 fn one_copy_of_each_fed_piece_starts_although_the_slots_are_full() {
     const PIECE_COUNT: u8 = 16;
     let count_started_responses = |first_fed_height| {
