@@ -136,3 +136,23 @@ fn false_standing_requests_and_false_spare_capacity_hide_no_undialable_holder() 
         assert!(get_slowest_time_s(&report, "newcomer") < f64::min(1.3 * baseline_s, 35.0), "{report}");
     }
 }
+
+#[test]
+fn tail_uses_the_idle_decode_budget_of_a_joiner() {
+    // The limit on bodies alone admits two of these at a time, which takes 52 s.
+    let report = run_scenario(
+        r#"
+timeout_s = 120
+group = [
+    { name = "honest", count = 40, state = "stored", uplink_mbit = 10, rtt_ms = 150 },
+    { name = "newcomer", count = 1, state = "empty", memory_limit = "192 MiB" },
+]
+[ledger]
+tail_bytes = "240 MB"
+block_bytes = "2 MB"
+live_block_bytes = "1 KB"
+block_interval_ms = 5000
+"#,
+    );
+    assert!(get_slowest_time_s(&report, "newcomer") < 20.0, "{report}");
+}

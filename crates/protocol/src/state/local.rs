@@ -218,6 +218,12 @@ impl LocalChain {
         heights.start..heights.end.min(end_height).max(heights.start)
     }
 
+    /// Whether a needed unsealed body is missing that is older than the new blocks.
+    pub(crate) fn lacks_old_unsealed_bodies(&self) -> bool {
+        let gap = self.get_inventory().raw_heights.gaps(&self.get_unsealed_sync_heights()).next();
+        gap.is_some_and(|gap| gap.start + MAX_NEW_BLOCK_COUNT < self.get_next_height())
+    }
+
     /// The sealed epochs that overlap `sync_heights`.
     fn get_sync_epochs(&self) -> Range<u64> {
         let end_epoch =

@@ -35,7 +35,7 @@ pub(crate) struct BodyFetcher {
     supplied_end_height: u64,
     /// What the last poll has left to [`Self::poll_deferred`].
     deferred_heights: Vec<Range<u64>>,
-    /// The memory that the fetch of the raw window has beyond the limit for bodies.
+    /// The memory that the fetch of the raw window and of the tail has beyond the limit for bodies.
     pub(super) window_body_bytes: u64,
 }
 
@@ -164,7 +164,8 @@ impl BodyFetcher {
             start
         };
         self.deferred_heights = needs.window.list_heights(node, start..middle);
-        self.window_body_bytes = needs.window.get_body_bytes(node, !needs.coded_epochs.is_empty());
+        self.window_body_bytes =
+            needs.window.get_body_bytes(node, !needs.coded_epochs.is_empty(), needs.reads.spare_bytes);
         // The last bodies of an epoch that has just been sealed come first.
         let local = &node.local;
         let iter_heights = |are_new: bool| {

@@ -78,9 +78,14 @@ impl WindowFetch {
         [first_height..u64::MAX, 0..first_height].into_iter().flat_map(list_part).collect()
     }
 
-    /// The memory for these bodies, beside that for new ones. Their sources are slow, so many must be under way.
-    pub(super) fn get_body_bytes(&self, node: &NodeState, is_decoding: bool) -> u64 {
-        let is_idle = !self.epochs.is_empty() && !is_decoding;
-        u64::from(is_idle) * (node.config.decode_budget_bytes / DECODE_BUDGET_DIVISOR).min(MAX_BODY_BYTES)
+    /// The memory for these bodies and for old unsealed ones, beside that for new ones. Their sources are slow, so many
+    /// must be under way. `spare_bytes` is the part of the decode budget that no epoch takes.
+    pub(super) fn get_body_bytes(&self, node: &NodeState, is_decoding: bool, spare_bytes: u64) -> u64 {
+        let idle_bytes = if !self.epochs.is_empty() && !is_decoding {
+            node.config.decode_budget_bytes
+        } else {
+            u64::from(node.local.lacks_old_unsealed_bodies()) * spare_bytes
+        };
+        (idle_bytes / DECODE_BUDGET_DIVISOR).min(MAX_BODY_BYTES)
     }
 }

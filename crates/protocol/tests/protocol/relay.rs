@@ -21,16 +21,22 @@ struct Follower {
     /// The peer of each request.
     sources: Vec<u64>,
     offered_peers: BTreeSet<u64>,
+    max_piece_bytes: u64,
 }
 
 impl Follower {
     fn new(block_count: u64, split_alignment: Option<u64>) -> Self {
+        Self::with_decode_budget(block_count, split_alignment, 0)
+    }
+
+    fn with_decode_budget(block_count: u64, split_alignment: Option<u64>, decode_budget_bytes: u64) -> Self {
         let tip = Some(Tip { height: block_count - 1, id: BLOCK_ID, timestamp_ms: 0 });
-        let config = Config { split_alignment, ..create_config() };
+        let config = Config { split_alignment, decode_budget_bytes, ..create_config() };
         let protocol =
             Protocol::new(get_clocks(Duration::ZERO), config, StoredState { tip, ..StoredState::default() });
         let (elapsed, events, inventory, partial_bodies, sources, offered_peers) = Default::default();
-        Self { protocol, elapsed, events, inventory, partial_bodies, sources, offered_peers }
+        let max_piece_bytes = (32 << 20) + BODY_BYTES + decode_budget_bytes / 4;
+        Self { protocol, elapsed, events, inventory, partial_bodies, sources, offered_peers, max_piece_bytes }
     }
 
     fn add_peer(&mut self, index: u8, announcement: Announcement) {
@@ -49,7 +55,7 @@ impl Follower {
             }
             let piece_count: u32 = self.partial_bodies.values().map(|pieces| pieces.count_ones()).sum();
             assert!(
-                u64::from(piece_count) * PIECE_BYTES <= (32 << 20) + BODY_BYTES,
+                u64::from(piece_count) * PIECE_BYTES <= self.max_piece_bytes,
                 "{piece_count} pieces are held"
             );
         }
@@ -163,6 +169,16 @@ fn bodies_that_nobody_completes_take_bounded_memory_and_are_evicted() {
     node.run_for(35);
     assert!(node.inventory.raw_heights.contains(&32));
     assert!(node.partial_bodies.is_empty());
+}
+
+#[test]
+fn old_bodies_that_nobody_completes_take_at_most_a_quarter_of_the_decode_budget() {
+    let mut node = Follower::with_decode_budget(33, Some(1024), 64 << 20);
+    node.add_peer(1, Announcement::default());
+    node.events
+        .extend((0..32).map(|height| receive_control(Control::Pieces { height, pieces: ALL_PIECES - 1 })));
+    node.run_for(20);
+    assert!((22..=26).contains(&node.partial_bodies.len()), "{}", node.partial_bodies.len());
 }
 
 #[test]
