@@ -220,15 +220,18 @@ impl Capacity {
     fn apply_round(&mut self, round: &Round) {
         let bytes_per_s = round.received_bytes / round.elapsed_s;
         let growth = bytes_per_s / self.bytes_per_s.max(1.0);
+        let is_full = round.full_s > FULL_FRACTION * round.elapsed_s;
         // A window that is not used says nothing about the link (RFC 7661).
-        if growth < EXPIRY_FRACTION && round.full_s > FULL_FRACTION * round.elapsed_s {
+        if growth < EXPIRY_FRACTION && is_full {
             // If the peers have slowed down, the resulting window restores the rate.
             return *self =
                 Self { bytes_per_s, load_bytes: round.max_load_bytes / (WINDOW_GAIN * growth).max(1.0) };
         }
         let decay = if self.load_bytes > MIN_DECAYED_TIME_S * bytes_per_s { LOAD_DECAY_FACTOR } else { 1.0 };
         let factor = decay * growth.max(1.0).powi(GROWTH_EXPONENT);
-        self.load_bytes = round.max_load_bytes.min(factor * self.load_bytes.max(MIN_ROUND_BYTES));
+        // A round with few requests, as between two epochs, does not show that so few reach the highest rate.
+        let needed_bytes = round.max_load_bytes / if is_full { 1.0 } else { growth.clamp(f64::EPSILON, 1.0) };
+        self.load_bytes = needed_bytes.min(factor * self.load_bytes.max(MIN_ROUND_BYTES));
         self.bytes_per_s = self.bytes_per_s.max(bytes_per_s);
     }
 }
@@ -236,6 +239,25 @@ impl Capacity {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn window_outlasts_a_pause_between_two_epochs() {
+        let mut window = LinkWindow::new(Duration::ZERO, 256 << 10, None);
+        let mut time_s = 0.0;
+        // Each request takes 2 s, and the peers take 100 MB.
+        let mut run_window = |duration_s: u32, max_load_bytes: f64| {
+            for _ in 0..10 * duration_s {
+                let load_bytes = window.get_window_bytes().min(max_load_bytes);
+                time_s += 0.1;
+                window.add_received_bytes((load_bytes / 20.0) as u64);
+                window.update(LinkSample { time_s, load_bytes, round_trip_s: 0.05, droplet_latency_s: 2.0 });
+            }
+            window.get_window_bytes()
+        };
+        assert!(run_window(6, 100e6) > 100e6);
+        let window_bytes = run_window(6, 2e6);
+        assert!(window_bytes > 100e6, "{window_bytes}");
+    }
 
     #[test]
     fn burst_that_overdraws_the_download_limit_is_no_capacity() {
