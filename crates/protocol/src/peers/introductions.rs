@@ -115,6 +115,11 @@ impl Introductions {
         self.attempts.values().filter(is_pending).count()
     }
 
+    /// The attempts of the last `TARGET_INTERVAL` to which this node's offers have led.
+    pub(super) fn count_offer_attempts(&self) -> usize {
+        self.attempts.values().filter(|attempt| attempt.side == Some(Side::Holder)).count()
+    }
+
     pub(super) fn iter_attempted_keys(&self) -> impl Iterator<Item = PeerKey> {
         self.attempts.values().map(|attempt| attempt.key)
     }

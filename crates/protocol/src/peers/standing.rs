@@ -18,6 +18,10 @@ use crate::wire::peering_message::{
 
 /// The offers of one holder. All may be matched at once, so it leaves as many sockets free.
 pub(super) const MAX_OFFER_COUNT: usize = 6;
+/// A joiner offers its own uplink until it has made this many attempts at other joiners, of which about half connect.
+const MAX_PARTNER_ATTEMPT_COUNT: usize = 24;
+/// Such an offer displaces a request, so a joiner leaves only one for this many introducers.
+const INTRODUCERS_PER_PARTNER_OFFER: usize = 16;
 /// Each may be matched at once, so this bounds the rate of a joiner's attempts.
 const MAX_REQUESTS_PER_ROUND: usize = 64;
 
@@ -86,26 +90,39 @@ impl Peering {
         is_dialable: bool,
         actions: &mut Actions,
     ) {
+        // Offers come first, since a joiner's requests take every introducer.
+        for side in [Side::Holder, Side::Joiner] {
+            self.renew_side(now, side, port, is_dialable, actions);
+        }
+    }
+
+    fn renew_side(&mut self, now: Duration, side: Side, port: u16, is_dialable: bool, actions: &mut Actions) {
         let free_count = self.count_free_introduced_slots(now);
-        let side = if self.demand.is_joiner {
-            (self.count_missing_introduced_peers(now) > 0).then_some(Side::Joiner)
-        } else {
-            (self.demand.has_spare_uplink && !is_dialable).then_some(Side::Holder)
-        };
+        let needed_count = match side {
+            Side::Joiner if self.demand.is_joiner => self.count_missing_introduced_peers(now),
+            Side::Joiner => 0,
+            Side::Holder if is_dialable => 0,
+            // Joiners supply each other, and no dial connects two that are undialable.
+            Side::Holder if self.demand.is_joiner => (MAX_PARTNER_ATTEMPT_COUNT
+                .saturating_sub(self.introductions.count_offer_attempts()))
+            .min(self.get_outbound_count() / INTRODUCERS_PER_PARTNER_OFFER),
+            Side::Holder => usize::from(self.demand.has_spare_uplink) * MAX_OFFER_COUNT,
+        }
+        .min(free_count);
         let (mut awaited_count, mut candidates) = (0, Vec::new());
         for (id, connection) in self.connections.iter_mut() {
-            match connection
-                .standing
-                .awaited_side
-                .take_if(|awaited| Some(*awaited) != side || free_count == 0)
-            {
-                Some(awaited) => send_message(actions, id, awaited.create_request(None)),
-                None if connection.standing.awaited_side.is_some() => awaited_count += 1,
+            match connection.standing.awaited_side {
+                Some(awaited) if awaited != side => {}
+                Some(_) if needed_count > 0 => awaited_count += 1,
+                Some(_) => {
+                    connection.standing.awaited_side = None;
+                    send_message(actions, id, side.create_request(None));
+                }
                 // False requests raise the backoff of honest introducers, and must not hide a holder from a stampede.
                 None if connection.info.is_outbound
                     && connection.capabilities & STANDING_REQUESTS_CAPABILITY != 0
                     && (now >= connection.introductions.backoff.get_next_request_time()
-                        || side == Some(Side::Holder) && self.demand.are_peers_loaded) =>
+                        || side == Side::Holder && self.demand.are_peers_loaded) =>
                 {
                     candidates.push(id)
                 }
@@ -113,18 +130,17 @@ impl Peering {
             }
         }
         let renewal_count = match side {
-            None => 0,
             // Most requests wait while uplinks are scarce, so they reserve no slot.
-            Some(Side::Joiner) => {
-                MAX_REQUESTS_PER_ROUND.min(free_count).min(self.count_missing_introduced_peers(now))
-            }
-            Some(Side::Holder) => {
+            Side::Joiner => MAX_REQUESTS_PER_ROUND.min(needed_count),
+            Side::Holder => {
                 let offer_count =
-                    MAX_OFFER_COUNT.min(free_count).min(self.introductions.count_allowed_attempts(now));
+                    MAX_OFFER_COUNT.min(needed_count).min(self.introductions.count_allowed_attempts(now));
                 offer_count.saturating_sub(awaited_count)
             }
         };
-        let Some(side) = side.filter(|_| renewal_count > 0 && !candidates.is_empty()) else { return };
+        if renewal_count == 0 || candidates.is_empty() {
+            return;
+        }
         let message = side.create_request(Some(StandingRequest {
             port,
             is_dialable,

@@ -71,6 +71,21 @@ fn joiner_withdraws_its_requests_once_it_has_enough_holders() {
 }
 
 #[test]
+fn undialable_joiners_find_a_bounded_number_of_each_other() {
+    for (joiner_count, expected_counts) in [(2, 1..=1), (120, 12..=80)] {
+        let mut network = create_network(48, 0);
+        network.run_for_s(30);
+        let joiners = Vec::from_iter((0..joiner_count).map(|_| add_joiner(&mut network, false)));
+        joiners.iter().for_each(|&joiner| suppress_ordinary_requests(&mut network, joiner));
+        network.run_for_s(40);
+        for joiner in joiners {
+            let partner_count = list_introduced(&network, joiner).len();
+            assert!(expected_counts.contains(&partner_count), "{partner_count} of {joiner_count}");
+        }
+    }
+}
+
+#[test]
 fn holder_takes_joiners_until_it_is_full_and_stays_within_64_sockets() {
     let mut network = create_holders(40, |_| FOLLOWER);
     let (holder, joiners) =
