@@ -1,4 +1,4 @@
-# Unsaved history could exist only as slices
+# Unsaved history can exist only as slices (partly fixed)
 
 - **Found by:** a model that compared the documents.
 - **How it showed:** 130 nodes import an epoch, and 40% of them leave. The other 78 cannot rebuild it, and only the archive has it.
@@ -49,7 +49,7 @@ delay by orders of magnitude, and each small network would repeat its history's 
 | The directory has run `import`, or is of an earlier release, which did not record that. | A joiner of a shrunken network has no mark, and would store all history. |
 | The node's own marks and estimates never found the epoch saved, and no manifest key signed it as archived. | A shrinking network still repairs within the 1.5%. |
 | A second census finds no more slices than the first. The delay is that of an early audit after one backoff: 10 to 15 s with epochs of 5 MiB, 5 to 9 minutes by default. | A network that is starting downloads nothing. |
-| All those epochs fit on the disk. | No node fills its disk with a part of 14 TB. |
+| All those epochs fit on the disk. | No importer starts to fill disks with a part of 14 TB. If one has room for all, the others fetch what fits. |
 | The rebuilds keep `--repair-limit`. | Newcomers, which are what saves the history, keep their share of the uplinks. |
 
 The rest is existing machinery. The decoded epoch is challenged before it is written, like a partly raw one, so a wrong census stores nothing.
@@ -107,3 +107,9 @@ by a model refuted that: a drain to a successor with the same id loses no slice,
 The first version failed it, and called a running successor "not connected". The guess was that trimming closed the successor's connection. In fact
 the readback computed a droplet's size as the epoch's bytes over its symbols, without the proofs (5,120 for 5,440), and the transport closed the
 connection at each longer response. The protocol's test executor does not enforce that limit. The size now comes from the epoch's layout.
+
+## Still open
+
+An independent check by a model refused to call the row closed. The rebuild takes time, and history that fits on no importer's disk, such as 14 TB, is never rebuilt. The issue named neither
+as a limit. The check also found that all importers rebuilt the same epoch, and that the new field of the superblock had shifted the later ones, so that a record of the
+day before read as damaged. The epoch is now drawn, and the field is last and optional.

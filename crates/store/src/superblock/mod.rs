@@ -11,7 +11,7 @@ use cistern_code::certificates::HeightMask;
 use cistern_ledger::BlockPin;
 use parking_lot::{Mutex, RwLock};
 use rangemap::{RangeMap, RangeSet};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 pub(crate) use self::copies::Copies;
 pub(crate) use self::merge::subtract_set;
@@ -50,8 +50,6 @@ pub struct Superblock {
     pub halt: Option<BlockPin>,
     /// Whether the node is being retired.
     pub is_leaving: bool,
-    /// Whether `import` has run on the directory.
-    pub has_imported: bool,
     /// The end of the gapless prefix of blocks that the directory held, raw or as its slice, when it was migrated.
     pub inherited_next_height: u64,
     /// The epochs in which the node has checked every body.
@@ -65,6 +63,14 @@ pub struct Superblock {
     /// The unsaved heights without a body, of which no record states whether the directory ever held them raw.
     pub(crate) unknown_heights: RangeSet<u64>,
     pub(crate) required: RequiredData,
+    /// Whether `import` has run on the directory.
+    #[serde(deserialize_with = "deserialize_import_flag")]
+    pub has_imported: bool,
+}
+
+/// A record may end before the flag, and then does not rule out an import.
+fn deserialize_import_flag<'de, D: Deserializer<'de>>(deserializer: D) -> Result<bool, D::Error> {
+    Ok(bool::deserialize(deserializer).unwrap_or(true))
 }
 
 /// What syncs have acknowledged, and no prune has released.

@@ -2,6 +2,7 @@
 
 use std::sync::LazyLock;
 
+use cistern_store::Superblock;
 use cistern_store::format::{
     HeaderSegment, HeaderTip, PREAMBLE_BYTES, Preamble, SliceIndex, encode_record, parse_record,
 };
@@ -43,7 +44,7 @@ fn encoding_is_pinned() {
             let expected_fields = [
                 "070100".to_owned(),                          // Slice id 7, assigned, no draw.
                 format!("018604{tip_id}8704"),                // The tip at height 518, and 519 headers.
-                "0000000000".to_owned(), // No pin, no halt, not leaving, no import, nothing inherited.
+                "00000000".to_owned(), // No pin, no halt, not leaving, nothing inherited.
                 "0103040001000200".to_owned(), // Verified epochs 3..4, none saved, verified intervals 0..2, none suspect.
                 "00".to_owned(),               // No unknown heights.
                 "028204840485048704".to_owned(), // Raw heights 514..516 and 517..519.
@@ -51,7 +52,12 @@ fn encoding_is_pinned() {
                 format!("02037e{}00", "00".repeat(31)), // The mask of interval 2, and no manifest.
             ];
             // The first byte is the sequence number.
-            assert_eq!(hex::encode(&payload[1..]), expected_fields.concat());
+            let (import_flag, fields) = payload[1..].split_last().unwrap();
+            assert_eq!((hex::encode(fields), *import_flag), (expected_fields.concat(), 0));
+            let superblock: Superblock = postcard::from_bytes(&payload[1..]).unwrap();
+            let mut without_flag: Superblock = postcard::from_bytes(fields).unwrap();
+            assert!(std::mem::take(&mut without_flag.has_imported));
+            assert_eq!(without_flag, superblock);
             continue;
         }
         if name.ends_with(".certificates") {

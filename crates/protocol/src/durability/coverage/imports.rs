@@ -3,9 +3,12 @@
 //! `import` keeps only a slice, so no peer offers these bodies. Once one node does, the others fetch them through
 //! `Retention`, and a proof prunes them. See `journal/bugs/unsaved_history_not_raw.md`.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use cistern_code::SLICE_DROPLET_COUNT;
+use rand::Rng;
+use rand::seq::IteratorRandom;
 use rangemap::RangeSet;
 
 use super::estimate::Tallies;
@@ -72,7 +75,7 @@ impl ImportRetention {
     }
 
     /// Selects the next epoch, if all of them fit on the disk. A part of a long history would only fill it.
-    pub(crate) fn review_epochs(&mut self, node: &NodeState, rebuild: &Rebuild) {
+    pub(crate) fn review_epochs(&mut self, node: &NodeState, rebuild: &Rebuild, rng: &mut impl Rng) {
         let now = node.get_time();
         if self.queue.is_empty() {
             return self.epoch = None;
@@ -96,7 +99,9 @@ impl ImportRetention {
             );
             self.queue.clear();
         }
-        if let Some(summary) = self.queue.first().and_then(|epochs| node.local.get_epoch(epochs.start)) {
+        // Importers that rebuilt the same epoch would protect no more than one of them.
+        let epoch = self.queue.iter().flat_map(Range::clone).choose(rng);
+        if let Some(summary) = epoch.and_then(|epoch| node.local.get_epoch(epoch)) {
             tracing::info!(
                 epoch = summary.index,
                 "rebuilding an imported epoch that the network cannot save"

@@ -19,7 +19,7 @@ impl Protocol {
         self.needs.preemption = Preemption { postponed_epochs, is_coverage_running, ..self.needs.preemption };
         self.needs.preemption.update_store_wait(node, fetcher, &self.rebuild, deferred_epochs);
         self.needs.window.select_epochs(node, fetcher, &self.rebuild, deferred_epochs);
-        self.coverage.imports.review_epochs(node, &self.rebuild);
+        self.coverage.imports.review_epochs(node, &self.rebuild, &mut fetcher.rng);
         let imported_epoch = self.coverage.imports.epoch;
         self.needs.checked_epoch = self.needs.checked_epoch.or(imported_epoch);
         self.needs.update(
