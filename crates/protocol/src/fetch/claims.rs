@@ -1,5 +1,6 @@
 //! What each consumer has under way, from a request to its verdict, and when it must state its needs again.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -38,6 +39,36 @@ impl PollSchedule {
     }
 }
 
+/// Two indices of the pending requests and the responses that are being verified.
+#[derive(Debug, Default)]
+pub(super) struct ClaimIndex {
+    by_source: BTreeSet<(Requester, ConnectionId, RequestId)>,
+    /// Each tick looks up the need of every late request, and a stalled link makes thousands late at once.
+    by_need: BTreeSet<(Requester, Option<NeedKey>, ConnectionId, RequestId)>,
+}
+
+impl ClaimIndex {
+    pub(super) fn insert(&mut self, claim: &PendingRequest) {
+        self.by_source.insert((claim.requester, claim.connection, claim.id));
+        self.by_need.insert((
+            claim.requester,
+            NeedKey::from_request(&claim.request),
+            claim.connection,
+            claim.id,
+        ));
+    }
+
+    pub(super) fn remove(&mut self, claim: &PendingRequest) {
+        self.by_source.remove(&(claim.requester, claim.connection, claim.id));
+        self.by_need.remove(&(
+            claim.requester,
+            NeedKey::from_request(&claim.request),
+            claim.connection,
+            claim.id,
+        ));
+    }
+}
+
 impl Requests {
     /// Polls the consumers whose choices a tick's new estimates can change. The others wait for a review.
     pub(crate) fn schedule_active_polls(&mut self) {
@@ -60,9 +91,12 @@ impl Requests {
     ) -> impl Iterator<Item = &PendingRequest> {
         let keys =
             (requester, *sources.start(), RequestId(0))..=(requester, *sources.end(), RequestId(u64::MAX));
-        let claims =
-            self.claim_keys.range(keys).map(|(.., id)| self.get(*id).unwrap_or_else(|| &self.verifying[id]));
-        claims.filter(|claim| !claim.is_cancelled)
+        self.claim_index.by_source.range(keys).filter_map(|&(.., id)| self.get_claim(id))
+    }
+
+    /// Returns `None` if the indexed request `id` is cancelled.
+    fn get_claim(&self, id: RequestId) -> Option<&PendingRequest> {
+        Some(self.get(id).unwrap_or_else(|| &self.verifying[&id])).filter(|claim| !claim.is_cancelled)
     }
 
     /// Cancels the requests of `requester` that `is_obsolete` accepts.
@@ -83,7 +117,9 @@ impl Requests {
         request: &Request,
     ) -> impl Iterator<Item = &PendingRequest> {
         let key = NeedKey::from_request(request);
-        self.iter_claims(requester).filter(move |claim| NeedKey::from_request(&claim.request) == key)
+        let keys = (requester, key, ConnectionId(0), RequestId(0))
+            ..=(requester, key, ConnectionId(u64::MAX), RequestId(u64::MAX));
+        self.claim_index.by_need.range(keys).filter_map(|&(.., id)| self.get_claim(id))
     }
 
     pub(super) fn is_need_expired(&mut self, requester: Requester, request: &Request) -> bool {
@@ -129,7 +165,7 @@ impl Requests {
             is_cancelled: false,
             ..pending.clone()
         };
-        self.claim_keys.insert(claim.get_key());
+        self.claim_index.insert(&claim);
         self.verifying.insert(claim.id, claim);
         true
     }
@@ -146,7 +182,7 @@ impl Requests {
         };
         let (_, claim) = self.verifying.extract_if(.., is_match).next().expect("each job has one outcome");
         peers.get_mut(source).into_iter().for_each(Peer::end_verification);
-        self.claim_keys.remove(&claim.get_key());
+        self.claim_index.remove(&claim);
         self.polls.schedule_poll(requester);
         claim.received_bytes
     }

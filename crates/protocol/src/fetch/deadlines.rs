@@ -36,7 +36,7 @@ pub(super) fn compute_timeout_s(typical: Speed, byte_count: u64, queueing_s: f64
 }
 
 /// Identifies a need across its requests. A range is identified by its start, since claims determine its end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) enum NeedKey {
     Headers(u64),
     Bodies(u64),

@@ -114,7 +114,8 @@ impl Engine<'_> {
         let is_expired = self.requests.is_need_expired(need.requester, &need.request);
         let (mut max_wait_s, mut unstarted_ids) = (f64::INFINITY, Vec::new());
         let mut other_sources = Cow::Borrowed(sources);
-        for copy in self.requests.iter_claims(need.requester).filter(|claim| claim.request == need.request) {
+        let claims = self.requests.iter_need_claims(need.requester, &need.request);
+        for copy in claims.filter(|claim| claim.request == need.request) {
             max_wait_s = max_wait_s.min(self.get_max_hedge_wait_s(copy)?);
             if copy.finish_at_s - copy.sent_at_s <= self.estimate_due_s(&need, sources) {
                 return None;

@@ -94,10 +94,6 @@ pub(crate) struct PendingRequest {
 }
 
 impl PendingRequest {
-    pub(super) fn get_key(&self) -> (Requester, ConnectionId, RequestId) {
-        (self.requester, self.connection, self.id)
-    }
-
     pub(crate) fn estimate_remaining_s(&self, now: Duration) -> f64 {
         (self.finish_at_s - now.as_secs_f64()).max(0.0)
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cistern_code::MAX_MANIFEST_BYTES;
 
-use super::claims::PollSchedule;
+use super::claims::{ClaimIndex, PollSchedule};
 use super::deadlines::{NeedRecords, compute_timeout_s};
 use super::link_state::LinkState;
 use super::needs::Need;
@@ -57,8 +57,7 @@ pub(crate) struct Requests {
     pub(super) pending: BTreeMap<RequestId, PendingRequest>,
     /// The answered requests whose response is being verified.
     pub(super) verifying: BTreeMap<RequestId, PendingRequest>,
-    /// An index of `pending` and `verifying`.
-    pub(super) claim_keys: BTreeSet<(Requester, ConnectionId, RequestId)>,
+    pub(super) claim_index: ClaimIndex,
     pub(crate) polls: PollSchedule,
     pub(super) needs: NeedRecords,
     /// The time for which the local link delayed a response at the last check.
@@ -88,7 +87,7 @@ impl Requests {
             max_counted_s: f64::INFINITY,
             pending: BTreeMap::new(),
             verifying: BTreeMap::new(),
-            claim_keys: BTreeSet::new(),
+            claim_index: ClaimIndex::default(),
             polls: PollSchedule::default(),
             needs: NeedRecords::default(),
             queueing_s: 0.0,
@@ -226,7 +225,7 @@ impl Requests {
             is_cancelled: false,
         };
         self.load_bytes += pending.update_load(self.max_counted_s);
-        self.claim_keys.insert(pending.get_key());
+        self.claim_index.insert(&pending);
         self.requested_bytes += byte_count;
         self.unstarted_bytes += byte_count;
         self.pending.insert(id, pending);
@@ -387,7 +386,7 @@ impl Requests {
     ) -> Option<(PendingRequest, &'a mut Peer)> {
         self.pending.get(&id).filter(|pending| pending.connection == connection)?;
         let (peer, pending) = (peers.get_mut(connection)?, self.pending.remove(&id)?);
-        self.claim_keys.remove(&pending.get_key());
+        self.claim_index.remove(&pending);
         self.busy_since.take_if(|_| self.pending.is_empty());
         self.polls.schedule_poll(pending.requester);
         self.load_bytes -= pending.load_bytes;
