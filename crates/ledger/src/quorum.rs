@@ -208,7 +208,14 @@ type KeyCache = BTreeMap<[u8; KEY_BYTES], Arc<PublicKey>>;
 pub(crate) struct ValidatorSetParser {
     chain_id: ChainId,
     max_validator_count: usize,
-    cache: Mutex<KeyCache>,
+    cache: Mutex<ParserCache>,
+}
+
+#[derive(Debug, Default)]
+struct ParserCache {
+    keys: KeyCache,
+    /// The last valid state and its set, which most certificates share with the previous one.
+    last_set: Option<(ValidatorState, Arc<ValidatorSet>)>,
 }
 
 impl ValidatorSetParser {
@@ -216,25 +223,30 @@ impl ValidatorSetParser {
         Self { chain_id, max_validator_count, cache: Mutex::default() }
     }
 
-    pub(crate) fn parse_state(&self, validators: &ValidatorState) -> Result<ValidatorSet, QuorumError> {
-        let (public_keys, []) = validators.0.as_chunks() else {
+    pub(crate) fn parse_state(&self, validators: &ValidatorState) -> Result<Arc<ValidatorSet>, QuorumError> {
+        if !validators.0.len().is_multiple_of(KEY_BYTES) {
             return Err(QuorumError::MalformedValidatorState);
-        };
-        self.parse_keys(public_keys).map_err(|_| QuorumError::MalformedValidatorState)
+        }
+        self.parse_keys(validators).map_err(|_| QuorumError::MalformedValidatorState)
     }
 
     pub(crate) fn check_handover(&self, validators: &ValidatorState) -> Result<(), QuorumError> {
-        self.parse_keys(validators.0.as_chunks().0).map(drop).map_err(QuorumError::InvalidHandover)
+        self.parse_keys(validators).map(drop).map_err(QuorumError::InvalidHandover)
     }
 
-    fn parse_keys(&self, public_keys: &[[u8; KEY_BYTES]]) -> Result<ValidatorSet, ValidatorSetError> {
-        let mut cache = self.cache.lock().unwrap_or_else(PoisonError::into_inner);
-        let set = ValidatorSet::with_cache(self.chain_id, public_keys, self.max_validator_count, &mut cache);
-        if cache.len() > public_keys.len() + MAX_RETIRED_KEY_COUNT {
-            // Only the cache refers to the keys of the sets that are not in use.
-            cache.retain(|_, key| Arc::strong_count(key) > 1);
+    fn parse_keys(&self, validators: &ValidatorState) -> Result<Arc<ValidatorSet>, ValidatorSetError> {
+        let ParserCache { keys, last_set } = &mut *self.cache.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some((_, set)) = last_set.as_ref().filter(|(state, _)| state == validators) {
+            return Ok(set.clone());
         }
-        set
+        let public_keys = validators.0.as_chunks().0;
+        let result = ValidatorSet::with_cache(self.chain_id, public_keys, self.max_validator_count, keys)
+            .map(|set| last_set.insert((validators.clone(), Arc::new(set))).1.clone());
+        if keys.len() > public_keys.len() + MAX_RETIRED_KEY_COUNT {
+            // Only the cache refers to the keys of the sets that are not in use.
+            keys.retain(|_, key| Arc::strong_count(key) > 1);
+        }
+        result
     }
 }
 

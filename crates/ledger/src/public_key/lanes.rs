@@ -49,9 +49,15 @@ impl LaneTable {
 
 /// Returns the encoding of `[s]B − [k]A` for each of `signatures`.
 pub(super) fn compute_commitments(signatures: &[Operands]) -> Vec<[u8; 32]> {
-    // SAFETY: each chunk has a `LaneTable`, so the CPU has the function's target feature.
-    let encodings = signatures.chunks(LANE_COUNT).flat_map(|chunk| unsafe { compute_chunk(chunk) });
-    encodings.take(signatures.len()).collect()
+    if signatures.is_empty() {
+        return Vec::new();
+    }
+    // SAFETY: a `LaneTable` exists, so the CPU has the target feature of both functions.
+    let mut encodings = unsafe {
+        encode_points(&Vec::from_iter(signatures.chunks(LANE_COUNT).map(|chunk| compute_chunk(chunk))))
+    };
+    encodings.truncate(signatures.len());
+    encodings
 }
 
 fn build_mask(is_set: impl Fn(usize) -> bool) -> u8 {
@@ -125,7 +131,7 @@ impl Points {
 
 /// The lanes beyond the non-empty `signatures` repeat them.
 #[target_feature(enable = "avx512ifma")]
-fn compute_chunk(signatures: &[Operands]) -> [[u8; 32]; LANE_COUNT] {
+fn compute_chunk(signatures: &[Operands]) -> Points {
     let base_table = BASE_TABLE
         .get_or_init(|| convert_points(Table::<128>::new(ED25519_BASEPOINT_POINT).0.as_flattened()));
     // The high 4 bits of each byte of `k`, which share a row with the low ones; then those; then the bytes of `s`.
@@ -155,13 +161,29 @@ fn compute_chunk(signatures: &[Operands]) -> [[u8; 32]; LANE_COUNT] {
         }
         sum = sum.add_terms(terms);
     }
-    let inverse = sum.z.invert();
-    let [x, y] = [sum.x, sum.y].map(|value| value.multiply(inverse).to_lanes().map(encode_limbs));
-    array::from_fn(|lane| {
-        let mut encoding = y[lane];
-        encoding[31] |= x[lane][0] << 7;
-        encoding
-    })
+    sum
+}
+
+/// One field inversion, of the product of their `z`, serves all `chunks`. No `z` is zero, since the formulas are complete.
+#[target_feature(enable = "avx512ifma")]
+fn encode_points(chunks: &[Points]) -> Vec<[u8; 32]> {
+    let (mut product, mut prefix_products) = (Elements::broadcast(ONE), Vec::with_capacity(chunks.len()));
+    for points in chunks {
+        prefix_products.push(product);
+        product = product.multiply(points.z);
+    }
+    let (mut product_inverse, mut encodings) = (product.invert(), vec![[[0; 32]; LANE_COUNT]; chunks.len()]);
+    for (index, points) in chunks.iter().enumerate().rev() {
+        let inverse = product_inverse.multiply(prefix_products[index]);
+        product_inverse = product_inverse.multiply(points.z);
+        let [x, y] = [points.x, points.y].map(|value| value.multiply(inverse).to_lanes().map(encode_limbs));
+        encodings[index] = array::from_fn(|lane| {
+            let mut encoding = y[lane];
+            encoding[31] |= x[lane][0] << 7;
+            encoding
+        });
+    }
+    encodings.into_flattened()
 }
 
 #[cfg(test)]
