@@ -36,6 +36,8 @@ struct Queue {
 struct QueueState {
     tasks: VecDeque<Task>,
     threads: Vec<JoinHandle<()>>,
+    /// The threads that wait for a task.
+    idle_count: usize,
     is_closed: bool,
 }
 
@@ -61,6 +63,12 @@ impl Worker {
             Err(_) => {}
         }
         Ok(())
+    }
+
+    /// Whether every task that was pushed has ended.
+    pub(crate) fn is_idle(&self) -> bool {
+        let state = self.queue.state.lock();
+        state.tasks.is_empty() && state.idle_count == state.threads.len()
     }
 
     /// Refuses new tasks and waits for the queued ones.
@@ -114,7 +122,9 @@ impl Queue {
 
     fn wait_for_task(&self) -> Option<Task> {
         let mut state = self.state.lock();
+        state.idle_count += 1;
         self.task_added.wait_while(&mut state, |state| state.tasks.is_empty() && !state.is_closed);
+        state.idle_count -= 1;
         state.tasks.pop_front()
     }
 }

@@ -3,8 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use cistern_code::{DropletId, SliceId, SolveResult, VerifiedDroplet};
-use cistern_protocol::{BlockOrigin, Job, JobError, LocalError, Outcome, Refusal, Request, StreamId};
+use cistern_code::{Buffer, DropletId, SliceId, SolveResult, VerifiedDroplet};
+use cistern_protocol::{
+    BlockOrigin, ConnectionId, Job, JobError, LocalError, Outcome, Refusal, Request, StreamId,
+};
 
 use super::block_error::BlockError;
 use super::chain;
@@ -49,14 +51,7 @@ impl Executor {
                 })
             }
             Job::StorePiece { source, height, index, payload } => {
-                self.spawn_job(&self.chain_worker, move |context| {
-                    let result = match pieces::store_piece(context, height, index, payload) {
-                        // The store is unchanged until the last piece.
-                        Ok(held_pieces @ 1..) => Ok(held_pieces),
-                        result => finish_peer_job(context, result),
-                    };
-                    Outcome::PieceStored { source, height, index, result }
-                })
+                self.store_piece(source, height, index, payload)
             }
             Job::DiscardPieces(height) => self
                 .context
@@ -164,7 +159,9 @@ impl Executor {
             Job::Serve { connection, id, request, group, is_client_leaving } => {
                 let archive = self.context.archive.as_ref();
                 let result = archive.and_then(|server| server.serve_request(&self.context, group, &request));
-                match result.or_else(|| serve::read_cached_response(&self.context, &request).map(Ok)) {
+                match result.or_else(|| {
+                    serve::read_cached_response(&self.context, &request, is_client_leaving).map(Ok)
+                }) {
                     Some(result) => self.context.report_outcome(Outcome::Served { connection, id, result }),
                     None => self.spawn_job(&self.serve_worker, move |context| Outcome::Served {
                         connection,
@@ -195,6 +192,22 @@ impl Executor {
 
     pub(super) fn spawn_job(&self, worker: &Worker, job: impl FnOnce(&Context) -> Outcome + Send + 'static) {
         self.context.spawn_task(worker, |context| context.report_outcome(job(context)));
+    }
+
+    fn store_piece(&self, source: ConnectionId, height: u64, index: u8, payload: Buffer) {
+        let create_outcome = move |result| Outcome::PieceStored { source, height, index, result };
+        // With an idle worker, the outcomes keep the order of the jobs.
+        if self.chain_worker.is_idle() && pieces::is_piece_inline(&self.context, height, index, &payload) {
+            let result = pieces::store_piece(&self.context, height, index, payload);
+            return self.context.report_outcome(create_outcome(result.map_err(JobError::from)));
+        }
+        self.spawn_job(&self.chain_worker, move |context| {
+            create_outcome(match pieces::store_piece(context, height, index, payload) {
+                // The store is unchanged until the last piece.
+                Ok(held_pieces @ 1..) => Ok(held_pieces),
+                result => finish_peer_job(context, result),
+            })
+        })
     }
 
     fn spawn_decoder_job(

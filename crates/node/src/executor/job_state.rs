@@ -40,6 +40,8 @@ pub(super) struct ProvenBody {
 pub(super) struct PieceCache {
     /// The verified payloads of incomplete bodies, by height and index. The protocol bounds their size.
     pub(super) partial_bodies: Mutex<BTreeMap<u64, BTreeMap<u8, Buffer>>>,
+    /// The height and the payloads of the last completed body, which the node's subscribers are about to request.
+    pub(super) newest_body: Mutex<(u64, BTreeMap<u8, Buffer>)>,
     /// The header of the last stored piece, since reading one expands its whole segment.
     pub(super) last_header: Mutex<Option<Header>>,
     /// Oldest first.

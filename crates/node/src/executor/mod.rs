@@ -1,4 +1,5 @@
-//! Runs the protocol's jobs on worker threads, so that the I/O thread never hashes, XORs or waits for a disk.
+//! Runs the protocol's jobs on worker threads, so that the I/O thread never waits for a disk. It hashes only the small
+//! pieces of new blocks.
 //!
 //! | Worker | Threads | Work |
 //! | --- | --- | --- |
@@ -10,7 +11,7 @@
 //! | `slice` | up to 4 | slice writes, checks of copies, prunes and other passes over a raw epoch |
 //! | `copy` | up to 32 | writes of fetched manifests and copied slices, whose syncs overlap |
 //! | `state` | 1 | drafts and other small durable records, in order |
-//! | `serve` | up to 4 | reads for peers, except cached droplets; they never wait behind an `fsync` or a decode |
+//! | `serve` | up to 4 | reads for peers, except cached droplets and pieces; they never wait behind an `fsync` or a decode |
 //! | `output` | 1 per stream | writes that wait for a consumer |
 //! | `archive` | 1 | passes over the epochs of `--archive` |
 //! | `maintenance` | 1 | the scrub and the periodic sync |

@@ -1,5 +1,6 @@
 //! Verifies, assembles and serves the pieces of large bodies. A payload is a piece's bytes followed by their proof.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -17,6 +18,11 @@ use super::job_state::{PieceCache, ProvenBody};
 const MAX_PROVEN_BODY_COUNT: u64 = 1024;
 /// With little memory it covers only the newest bodies: these, and one more for each MiB of the decode budget.
 const MIN_PROVEN_BODY_COUNT: u64 = 256;
+/// The I/O thread hashes or copies a piece of up to this size, which costs less than the two wake-ups of a worker
+/// (`journal/event-driven-core.md`).
+const MAX_INLINE_PIECE_BYTES: usize = 128 << 10;
+/// The newest body stays in memory if it takes at most the decode budget divided by this.
+const NEWEST_BODY_BUDGET_DIVISOR: u64 = 128;
 
 impl PieceCache {
     pub(super) fn discard_pieces(&self, height: u64) {
@@ -60,6 +66,22 @@ fn read_piece_header(context: &Context, height: u64) -> Result<Header, StoreErro
     Ok(last_header.insert(context.store.read_headers(height..height + 1)?.remove(0)).clone())
 }
 
+/// Whether [`store_piece`] would neither read nor write the disk for this piece. The chain worker must be idle.
+pub(super) fn is_piece_inline(context: &Context, height: u64, index: u8, payload: &[u8]) -> bool {
+    let (last_header, partial_bodies) =
+        (context.pieces.last_header.lock(), context.pieces.partial_bodies.lock());
+    let header = last_header.as_ref().filter(|header| header.height == height);
+    let layout = header.and_then(|header| locate_piece(context, header, index)).map(|(layout, _)| layout);
+    let held_pieces = partial_bodies.get(&height).map(|payloads| add_piece_index(payloads, index));
+    payload.len() <= MAX_INLINE_PIECE_BYTES
+        && layout.zip(held_pieces).is_some_and(|(layout, pieces)| pieces != layout.get_full_mask())
+}
+
+/// Returns the mask of `payloads` and the piece `index`.
+fn add_piece_index(payloads: &BTreeMap<u8, Buffer>, index: u8) -> PieceMask {
+    payloads.keys().fold(1 << index, |mask, index| mask | 1 << index)
+}
+
 /// Returns the pieces of the body that are now in memory, which are none once it is stored.
 pub(super) fn store_piece(
     context: &Context,
@@ -74,7 +96,7 @@ pub(super) fn store_piece(
     if !context.store.get_raw_heights().contains(&height) {
         let mut partial_bodies = cache.partial_bodies.lock();
         let payloads = partial_bodies.entry(height).or_default();
-        let held_pieces = payloads.keys().fold(1 << index, |mask, index| mask | 1 << index);
+        let held_pieces = add_piece_index(payloads, index);
         if held_pieces != layout.get_full_mask() {
             payloads.insert(index, payload);
             return Ok(held_pieces);
@@ -94,10 +116,29 @@ pub(super) fn store_piece(
             .inspect_err(|_| cache.discard_pieces(height))
             .map_err(BlockError::Misassembled)?;
         context.store.write_body(&body)?;
+        if header.body_length <= context.options.decode_budget_bytes / NEWEST_BODY_BUDGET_DIVISOR {
+            let mut payloads = cache.partial_bodies.lock().remove(&height).unwrap_or_default();
+            payloads.insert(index, payload);
+            *cache.newest_body.lock() = (height, payloads);
+        }
         cache.insert_proofs(context, header, proofs);
     }
     cache.discard_pieces(height);
     Ok(0)
+}
+
+/// Returns the payload of a small piece that is in memory. It waits for no worker, since one may wait for the disk.
+pub(super) fn read_cached_piece(context: &Context, height: u64, index: u8) -> Option<Buffer> {
+    let copy_payload = |payloads: &BTreeMap<u8, Buffer>| {
+        let payload = payloads.get(&index).filter(|payload| payload.len() <= MAX_INLINE_PIECE_BYTES)?;
+        Some(context.pool.take_copy(payload))
+    };
+    if let Some(payloads) = context.pieces.partial_bodies.try_lock()?.get(&height) {
+        return copy_payload(payloads);
+    }
+    let (newest_height, payloads) = &*context.pieces.newest_body.try_lock()?;
+    // The store may have lost the body since.
+    copy_payload(Some(payloads).filter(|_| *newest_height == height && context.has_raw_body(height))?)
 }
 
 /// Returns the payload of a piece, or `None` if it is not held. `height` and `index` are untrusted.

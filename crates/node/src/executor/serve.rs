@@ -13,7 +13,7 @@ use cistern_store::StoreError;
 use super::certificates::{encode_archived_shard, encode_certificates, encode_index, encode_shards};
 use super::context::Context;
 use super::job_state::CachedShardResponse;
-use super::pieces::read_piece;
+use super::pieces::{read_cached_piece, read_piece};
 
 /// How long a client waits after a local fault of this node, such as `EMFILE`.
 const LOCAL_FAULT_RETRY_MS: u32 = 1000;
@@ -29,14 +29,24 @@ const SHARD_RESPONSE_LIFETIME: Duration = Duration::from_secs(5);
 /// `None` if the data is not held or the request exceeds a limit.
 type ReadResult = Result<Option<Buffer>, StoreError>;
 
-/// Returns the response to `request` if it is a droplet in the page cache. Reading it on the I/O thread costs
-/// less than the two wake-ups of a worker (`journal/fast-path.md`).
-pub(super) fn read_cached_response(context: &Context, request: &Request) -> Option<Buffer> {
-    let Request::Droplet { epoch, droplet } = *request else { return None };
-    context
-        .store
-        .read_cached_droplet(epoch, droplet, &context.pool)
-        .filter(|_| context.store.find_unlinked_pin().is_none())
+/// Returns the response to `request` if it is a droplet in the page cache or a piece in memory. Reading it on the I/O
+/// thread costs less than the two wake-ups of a worker (`journal/fast-path.md`).
+pub(super) fn read_cached_response(
+    context: &Context,
+    request: &Request,
+    is_client_leaving: bool,
+) -> Option<Buffer> {
+    let payload = match *request {
+        Request::Droplet { epoch, droplet } => {
+            context.store.read_cached_droplet(epoch, droplet, &context.pool)
+        }
+        // A leaving client takes the response as proof of a durable copy.
+        Request::BodyPiece { height, index } if !is_client_leaving => {
+            read_cached_piece(context, height, index)
+        }
+        _ => None,
+    };
+    payload.filter(|_| context.store.find_unlinked_pin().is_none())
 }
 
 /// If `is_client_leaving`, bodies and certificates are made durable first, since their other copy is about to be deleted.

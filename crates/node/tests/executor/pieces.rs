@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use cistern_protocol::{Job, JobError, Outcome, PieceMask, Refusal, Request};
+use cistern_protocol::{ClientGroup, Job, JobError, Outcome, PieceMask, Refusal, Request, RequestId};
 
 use crate::chain::Chain;
 use crate::harness::{Harness, SOURCE};
@@ -107,4 +107,38 @@ fn piece_outside_the_chain_or_the_body_is_refused() {
     for (height, index) in [(0, PIECE_COUNT), (0, u8::MAX), (1, 0), (u64::MAX, 0)] {
         assert_eq!(server.serve_request(Request::BodyPiece { height, index }), Err(Refusal::Unavailable));
     }
+}
+
+#[test]
+fn newest_body_is_served_from_memory_except_to_a_leaving_client() {
+    let (mut server, mut client) = start_nodes();
+    let payloads = Vec::from_iter((0..PIECE_COUNT).map(|index| serve_piece(&mut server, index).unwrap()));
+    for (index, payload) in (0..).zip(&payloads) {
+        store_piece(&mut client, index, payload).unwrap();
+    }
+    client.damage_file("raw");
+    for (index, payload) in (0..).zip(&payloads) {
+        assert_eq!(serve_piece(&mut client, index).as_ref(), Ok(payload));
+    }
+    for index in 0..PIECE_COUNT {
+        client.run_job(Job::Serve {
+            connection: SOURCE,
+            group: ClientGroup::from_ip([127, 0, 0, 1].into()),
+            id: RequestId(1),
+            request: Request::BodyPiece { height: 0, index },
+            is_client_leaving: true,
+        });
+    }
+    assert!(client.inventory.raw_heights.is_empty());
+    assert_eq!(serve_piece(&mut client, 0), Err(Refusal::Unavailable));
+}
+
+#[test]
+fn false_piece_of_a_partial_body_is_a_lie_and_is_not_served() {
+    let (mut server, mut client) = start_nodes();
+    store_piece(&mut client, 0, &serve_piece(&mut server, 0).unwrap()).unwrap();
+    let mut payload = serve_piece(&mut server, 1).unwrap();
+    payload[0] ^= 1;
+    assert!(matches!(store_piece(&mut client, 1, &payload), Err(JobError::Lie(_))));
+    assert_eq!(serve_piece(&mut client, 1), Err(Refusal::Unavailable));
 }
