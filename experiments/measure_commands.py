@@ -10,7 +10,8 @@ To create an input whose bodies have 225 KB on average:
 
 The cases are `import` and `node`. The second submits the stream to a new node, reads it back, rebuilds it into a pipe
 and a file from that node's raw blocks, and verifies that node's directory. `local -` writes its stored blocks to a
-pipe. It needs `curl`, and disk space for four copies of the stream.
+pipe, and `library` reads them with the example `library-stream`, if `$LIBRARY_STREAM` is its path. It needs `curl`, and
+disk space for four copies of the stream.
 """
 
 import http.client
@@ -98,6 +99,10 @@ class Benchmark:
                     self.read_output("pipe", *arguments)
                 with self.measure_time("local -"):
                     self.read_output("pipe", *arguments)
+                if library_binary := os.environ.get("LIBRARY_STREAM"):
+                    with self.measure_time("library"):
+                        library_command = [library_binary, self.genesis_path, os.path.join(self.directory, "pipe")]
+                        assert int(subprocess.check_output(library_command)) == len(self.stream)
                 with self.measure_time("rebuild FILE"):
                     self.run_command("rebuild", "file", *arguments, output_path)
             finally:
