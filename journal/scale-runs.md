@@ -248,3 +248,52 @@ changes to the probes, 1 Mbit/s gives 221 s.
 | Is the new code faster than 9c8b573 where 6f1e2f3 was 1.7 times slower, with no violation? | That regression came from real queues and packet counts, and 800 nodes saturate 32 cores. | The same 100 of 1 core: `stampede-rehearsal.toml` |
 | Does a rebuild of 200 GB still hold its link and its memory, also after a chosen 40% loss? | The slices take 1.45 TB of disk. | 202: `long-haul.toml` |
 | Do 2,000 joiners behind routers end within 1.5 times the limit, through a seal and a power loss? | 6,000 processes need over 1 TB of memory, and no run with real TCP has had introductions at this size. | From the first answer: `home-stampede.toml` |
+
+### A tenth of the stampede behind routers
+
+Two runs on 50 machines of 2 cores at MTU 1500, with the runner's shaper. Both were stopped before all joiners were ready. The limit is 179 to 184 s.
+
+| Build | Stopped after | Dialable newcomers, returning: p50 | Undialable ones ready | Holders that lost readiness | Busiest 30 s of the median machine |
+| --- | --- | --- | --- | --- | --- |
+| 6c708d48 | 300 s | 244, 221 s | 0 of 38, 0 of 113 | 16 of 267 | 74 to 100% |
+| 8d5486ef | 480 s | 214, 182 s | 1 of 38, 107 of 113 (p50 415 s) | 10 of 267 | 85 to 99% |
+
+In the first, undialable joiners had no introduced holder. A node made one attempt for each local IP address in 10 minutes, and a machine has 13 nodes. The rehearsal on
+loopback had too few undialable nodes to show it. A local host now gets one attempt for each port; the bound for a public subnet is unchanged.
+
+That was not the only cause, as had been guessed. In the second, undialable joiners had 3 to 20 introduced peers, since the holders were full and had stopped offering
+([standing requests](standing-requests.md)). This tenth also has only 66 dialable slices, which neither finish a peel nor save an epoch, so the last newcomers fetched two epochs
+again, raw. It answered its question: a core carries under 6 shaped nodes, and the tunnel takes more of it than they do.
+
+### The stampede behind routers
+
+The first run had 500 machines of 2 cores, the most that were available, an MTU of 60,000 and the build 8d5486ef. It was stopped 110 s after the first joiner, since it had shown its
+bottleneck and its cores were full: the median holder's machine went from 57% to 90% when the joiners started, and a joiner's was at 99%.
+
+- Inbound slots ran out, and each joiner [dialed 45 times a second](inbound-slots.md#a-network-with-too-few-slots). Early joiners had 160 to 180 honest holders, late ones 21 to 24.
+- Late returning nodes had received 11 to 23 MB after 90 s, and an early one 320 MB.
+- Four of the 1,215 holders on the sampled machines lost readiness.
+
+The question for the second run: with refusals limited, and undialable joiners introduced to each other, do all joiners become ready, and at what ratio? It takes
+3 cores a machine to stay under 80%.
+
+### The rehearsal against 9c8b573
+
+The 100 machines and links of [the stampede of 0.1.0](#stampede), seed 7204, alternating. The runs ended 180 to 190 s after the joiners started, which was too early for the new build.
+
+| Build | Newcomers: p50, slowest, s | Returning: p50, p99, s | Median `download_ratio` | Holders' CPU, s | Busiest 30 s: holders' machines, joiners' |
+| --- | --- | --- | --- | --- | --- |
+| 8d5486ef | 128, 178 | 108, 133 | 1.12, 1.20 | 1,090 | 91%, 100% |
+| 9c8b573 | 119, 124 | 88, 102 | 1.15, 1.23 | 760 | 47%, 86% |
+| 8d5486ef | 125, two not ready | 105, 145 | 1.10, 1.19 | 1,104 | |
+| 9c8b573 | 121, 124 | 90, 100 | 1.15, 1.23 | 771 | |
+| 8d5486ef | 126, two not ready | 103, 148 | 1.10, 1.20 | 1,088 | |
+| 9c8b573 | 121, 128 | 89, 102 | 1.14, 1.23 | 754 | 46%, 87% |
+| 5b5c8430 with `experiments/unclamped-segments.patch` | 119, 152 | 93, 133 | 1.17, 1.27 | 1,064 | 68%, 98% |
+
+No run had a violation, so the breach of the storage cap is gone, but the old build is still faster. The twelve slowest newcomers of a run were all on the ten machines that
+have two of them, and those cores were full. With `--memory-limit 384MiB`, a joiner announces segments of 5,983 bytes, a quarter of the buffer that it can keep for each connection, and the
+tunnel's cost is for each packet. The old build received segments of 60,000.
+
+The second design removes the clamp and keeps 240 KB for each connection. That restores the medians and about half of the tail. It was rejected: it gives up the bound on socket memory, and gains nothing at
+MTU 1500, where both builds have the same segments. The cause of the remaining tail was not measured. Half of what holders sent on their busiest connections were retransmissions.
