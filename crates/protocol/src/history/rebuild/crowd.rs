@@ -33,8 +33,10 @@ const MAX_DEFICIT_EPOCHS: f64 = 0.5;
 const MAX_STALL_S: f64 = 60.0;
 /// Each later symbol repays this much of the deficit, so false partners waste at most this fraction of the time.
 const REPAYMENT_FRACTION: f64 = 0.1;
-/// A division ends after this long without a symbol in the last eighth of an epoch.
-const MAX_FINAL_WAIT: Duration = Duration::from_secs(1);
+/// A division ends after this long without a symbol in the last eighth of an epoch. Partners wait for slow holders too,
+/// and would all queue at the same ones.
+const FINAL_WAIT_LATENCY_COUNT: u32 = 2;
+const MIN_FINAL_WAIT: Duration = Duration::from_secs(1);
 /// A request whose response has not started after this long waits in its holder's queue.
 const MIN_QUEUED_S: f64 = 1.0;
 const BUCKET_COUNT: usize = 1021;
@@ -103,7 +105,10 @@ impl Crowd {
             let due_count = elapsed_s * self.stored_rate.max(max_deficit_count / MAX_STALL_S);
             self.deficit_count = max_deficit_count.min(self.deficit_count + due_count);
             // Partners close a finished epoch, so its last symbols may never be offered.
-            let is_left_behind = now > first.progress_at + MAX_FINAL_WAIT
+            let droplet_time =
+                Duration::from_secs_f64(fetcher.peers.typical.get_latency_s(first.symbol_bytes));
+            let is_left_behind = now
+                > first.progress_at + (FINAL_WAIT_LATENCY_COUNT * droplet_time).max(MIN_FINAL_WAIT)
                 && 8 * first.get_unknown_bytes() < first.get_total_bytes();
             if is_left_behind || self.deficit_count == max_deficit_count || partner_rate <= self.stored_rate {
                 return self.own_buckets.clear();
