@@ -248,6 +248,9 @@ impl SymbolFetch {
             session.map.symbol_bytes,
             (now - self.oldest_targets.0).as_secs_f64(),
         );
+        if self.unplanned_since.is_some() {
+            self.planner.raise_max_degree();
+        }
         self.planner.add_droplets(&holders);
         let is_cached = |symbol| session.symbols.contains_key(&symbol) || session.resolving.contains(&symbol);
         let select_source = |id, may_hedge| self.select_source(node, fetcher, &holders, id, may_hedge);

@@ -7,6 +7,9 @@ use super::holders::HolderTable;
 
 /// A droplet with more neighbors is almost never the cheapest way to a symbol, and slows every plan.
 const MAX_DEGREE: usize = 16;
+/// Among few slices, about one read in a hundred has a symbol that no such droplet reaches. A plan with one of up to this
+/// degree is still much shorter than a rebuild.
+const MAX_FALLBACK_DEGREE: usize = 64;
 
 /// A droplet to obtain, with its neighbors.
 #[derive(Clone, Debug)]
@@ -21,25 +24,42 @@ pub(super) struct ReadPlanner {
     /// count stands for symbol `i` in the cache, and the real droplets follow.
     peel: PeelGraph,
     droplets: Vec<DropletId>,
-    /// `droplets`, and those above `MAX_DEGREE`.
+    /// `droplets`, and those above `max_degree`.
     known_droplets: FxHashSet<DropletId>,
+    max_degree: usize,
 }
 
 impl ReadPlanner {
     pub(super) fn new(graph: DropletGraph) -> Self {
         let mut peel = PeelGraph::new(graph.get_symbol_count());
         (0..graph.get_symbol_count()).for_each(|symbol| _ = peel.add_droplet(&[symbol]));
-        Self { graph, peel, droplets: Vec::new(), known_droplets: FxHashSet::default() }
+        Self {
+            graph,
+            peel,
+            droplets: Vec::new(),
+            known_droplets: FxHashSet::default(),
+            max_degree: MAX_DEGREE,
+        }
+    }
+
+    /// Admits droplets up to `MAX_FALLBACK_DEGREE` from the next [`Self::add_droplets`] on.
+    pub(super) fn raise_max_degree(&mut self) {
+        if std::mem::replace(&mut self.max_degree, MAX_FALLBACK_DEGREE) < MAX_FALLBACK_DEGREE {
+            self.known_droplets = self.droplets.iter().copied().collect();
+        }
     }
 
     /// Adds the sparse droplets of `holders` that are new.
     pub(super) fn add_droplets(&mut self, holders: &HolderTable) {
         let sparse = (holders.slices.keys())
             .flat_map(|&slice| DropletId::list_slice(slice).take(SPARSE_SLOT_COUNT as usize));
-        let droplets = sparse.chain(holders.repair_droplets.keys().copied());
+        self.add_ids(sparse.chain(holders.repair_droplets.keys().copied()));
+    }
+
+    fn add_ids(&mut self, droplets: impl Iterator<Item = DropletId>) {
         for id in droplets.filter(|&id| self.known_droplets.insert(id)) {
             let neighbors = self.graph.get_neighbors(id);
-            if neighbors.len() <= MAX_DEGREE {
+            if neighbors.len() <= self.max_degree {
                 self.peel.add_droplet(&neighbors);
                 self.droplets.push(id);
             }
@@ -65,5 +85,31 @@ impl ReadPlanner {
             Some(PlannedDroplet { id: find_droplet(step.droplet)?, neighbors })
         });
         plan.is_complete.then(|| droplets.collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cistern_ledger::{BlockId, ChainId};
+
+    use super::*;
+
+    #[test]
+    fn fallback_degree_reaches_the_symbols_that_sparser_droplets_miss() {
+        let mut unreachable_counts = [0, 0];
+        for seed in 0..8 {
+            let mut planner = ReadPlanner::new(DropletGraph::new(ChainId([1; 32]), BlockId([seed; 32]), 256));
+            for unreachable_count in &mut unreachable_counts {
+                let sparse =
+                    (0..50).flat_map(|slice| DropletId::list_slice(slice).take(SPARSE_SLOT_COUNT as usize));
+                planner.add_ids(sparse);
+                let is_unreachable = |&symbol: &SymbolIndex| {
+                    planner.plan_droplets(&[symbol], |_| false, |_| Some(1)).is_none()
+                };
+                *unreachable_count += (0..256).filter(is_unreachable).count();
+                planner.raise_max_degree();
+            }
+        }
+        assert!(2 * unreachable_counts[1] < unreachable_counts[0], "{unreachable_counts:?}");
     }
 }
