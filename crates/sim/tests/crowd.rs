@@ -64,6 +64,18 @@ fn false_pooled_droplets_and_false_offers_delay_no_joiner_much() {
 }
 
 #[test]
+fn poisoners_under_new_keys_cost_about_one_droplet_each() {
+    let scenario =
+        Scenario::parse(include_str!("../../../scenarios/simulated/crowd-manifests-liars.toml")).unwrap();
+    let options = Options { tick_ms: Some(5.0), max_address_count: Some(512), ..Options::default() };
+    let report = run_simulation(&scenario, &options).unwrap();
+    assert!(report.has_passed(), "{report}");
+    // There are 38 poisoners. If each key is asked, they send over 70.
+    let lie_count = report.profiles["newcomer"].counters[Counter::LieBytes] / 264_500.0;
+    assert!(lie_count < 1.5 * 38.0, "{report}");
+}
+
+#[test]
 fn joiners_that_forward_droplets_of_a_false_manifest_finish_and_are_not_banned() {
     let keys = "manifest_key_count = 1\nfalse_manifest_epochs = [0]\nfalse_manifest_slots = [1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11]";
     let forgers = "[[group]]\nname = 'forger'\ncount = 8\nstate = 'stored'\nuplink_mbit = 1\n\

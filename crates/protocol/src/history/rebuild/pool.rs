@@ -6,6 +6,7 @@
 //! `journal/droplet-pool.md` has the measurements.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::time::Duration;
 
 use cistern_code::statement::Refutation;
@@ -62,6 +63,8 @@ pub(super) struct Pool {
     invited: BTreeSet<ConnectionId>,
     /// The peers whose droplets the manifest has not verified. They serve the epoch again when the pool has ended.
     excluded: BTreeSet<ConnectionId>,
+    /// The addresses of the holders among those. A mismatch earns no ban, so each new key there could repeat it.
+    excluded_ips: BTreeSet<IpAddr>,
     /// The verified droplets that the decoder has retained, in order of arrival.
     retained: Vec<DropletId>,
     /// The droplets that were last announced as arriving here, and those that arrive at the partners.
@@ -85,6 +88,11 @@ impl Pool {
     pub(super) fn exclude_peer(&mut self, connection: ConnectionId) {
         self.excluded.insert(connection);
         self.partners.remove(&connection);
+    }
+
+    fn is_excluded(&self, connection: ConnectionId, peer: &Peer) -> bool {
+        self.excluded.contains(&connection)
+            || peer.is_on_probation() && self.excluded_ips.contains(&peer.info.address.ip())
     }
 
     pub(super) fn remove_peer(&mut self, connection: ConnectionId) {
@@ -145,6 +153,12 @@ impl Rebuild {
         };
         if let Some(fetch) = fetch {
             fetch.fail_attempt(&source);
+            if !is_forwarded && matches!(error, JobError::Mismatch { .. }) {
+                fetch
+                    .pool
+                    .excluded_ips
+                    .extend(fetcher.peers.find_sender(connection).map(|info| info.address.ip()));
+            }
             match error {
                 JobError::Local(_) => fetch.pool.end(),
                 _ => fetch.pool.exclude_peer(connection),
@@ -215,8 +229,9 @@ impl EpochFetch {
     fn has_unpooled_holder(&self, node: &NodeState, fetcher: &Fetcher) -> bool {
         let has_key_manifest = node.local.get_inventory().key_manifest_epochs.contains(&self.epoch);
         self.offers.iter_claims().any(|(connection, _)| {
-            fetcher.peers.get(connection).is_some_and(|peer| !peer.has_pool_capability)
-                || has_key_manifest && self.pool.excluded.contains(&connection)
+            fetcher.peers.get(connection).is_some_and(|peer| {
+                !peer.has_pool_capability || has_key_manifest && self.pool.is_excluded(connection, peer)
+            })
         })
     }
 
@@ -309,12 +324,13 @@ impl EpochFetch {
         holders: &'a Holders,
         connection: ConnectionId,
     ) -> Option<Holder<'a>> {
-        let is_admitted = !self.plan.is_complete()
-            && self.has_capacity(node, fetcher)
-            && !self.pool.excluded.contains(&connection);
-        holders
-            .get(node, fetcher, connection)
-            .filter(|holder| is_admitted && holder.is_free && !holder.is_last_resort)
+        let is_admitted = !self.plan.is_complete() && self.has_capacity(node, fetcher);
+        holders.get(node, fetcher, connection).filter(|holder| {
+            is_admitted
+                && holder.is_free
+                && !self.pool.is_excluded(connection, holder.peer)
+                && !holder.is_last_resort
+        })
     }
 
     /// Returns a symbol or a droplet of `joiner` that the plan lacks.
