@@ -465,7 +465,12 @@ impl Requests {
         // Slow peers lower the estimate of the capacity to their own rate, so the link need not look half idle.
         let min_probed_wait_s = match self.window.is_half_idle() {
             true => MIN_PROBED_WAIT_S,
-            false if self.window.is_full => f64::INFINITY,
+            // Among peers that are truly slow, each probe displaces a useful request.
+            false
+                if self.window.is_full || peers.iter().any(|(_, peer)| peer.is_probed && !peer.is_idle()) =>
+            {
+                f64::INFINITY
+            }
             false => SLOW_REQUEST_S,
         };
         let is_slow = |pending: &PendingRequest| {
