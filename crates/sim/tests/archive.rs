@@ -1,8 +1,8 @@
 //! Networks that start from one archive.
 
 use cistern_scenario::spec::{Action, Scenario, SeedPeers};
-use cistern_sim::report::SimulationReport;
-use cistern_sim::{Counter, Options, run_simulation};
+use cistern_sim::report::{SimulationReport, UplinkRow};
+use cistern_sim::{Counter, Options, Traffic, run_simulation};
 
 const HISTORY_BYTES: u64 = 256_000_000;
 /// The headers take several responses, between which the archive offers the bodies of an epoch that seems unsealed.
@@ -88,4 +88,29 @@ fn first_time_left_of_a_volunteer_is_from_the_rate_of_droplets() {
     });
     let error = report.profiles["volunteer"].joins.first_time_left_error.unwrap();
     assert!(error.max <= 1.0, "{report}");
+}
+
+#[test]
+fn volunteers_fetch_no_raw_history_from_an_archive_that_has_found_it_saved() {
+    let report = run_scenario(|scenario| {
+        scenario.groups.pop();
+        scenario.groups[1].downlink_mbit = Some(serde_json::from_str(r#"{"uniform": [10, 100]}"#).unwrap());
+        (scenario.events, scenario.duration_s) = (Vec::new(), Some(150.0));
+    });
+    let is_raw_history = |row: &&UplinkRow| row.receiver == "volunteer" && row.traffic == Traffic::OldBodies;
+    let raw_bytes: f64 =
+        report.uplinks.rows.iter().filter(is_raw_history).map(|row| row.bytes["archive"]).sum();
+    assert_eq!(raw_bytes, 0.0, "{report}");
+}
+
+#[test]
+fn volunteer_with_a_provisional_id_uploads_no_droplet_during_a_short_outage() {
+    let report = run_scenario(|scenario| {
+        scenario.ledger.slice_count = Some(40);
+        scenario.groups[1].downlink_mbit = Some(serde_json::from_str("10").unwrap());
+        scenario.events[0].at_progress = Some(0.5);
+        scenario.events[0].duration_s = Some(60.0);
+    });
+    let counters = &report.profiles["volunteer"].counters;
+    assert!(counters[Counter::UploadedBytes] < 0.02 * counters[Counter::DownloadedBytes], "{report}");
 }

@@ -156,7 +156,7 @@ impl Retention {
         excluded_epochs.chain(estimated_epochs).for_each(|epochs| unproven_epochs.remove(epochs));
         self.is_limited_by_disk = false;
         self.restored_epochs = self.find_restored_epochs(node, peering, fetcher, &unproven_epochs);
-        for epochs in node.list_archived_epochs() {
+        for epochs in node.list_exempt_epochs() {
             unproven_epochs.remove(epochs.clone());
             self.restored_epochs.remove(epochs);
         }

@@ -337,6 +337,7 @@ impl Protocol {
             Outcome::InventoryChanged(inventory) => {
                 self.manifests.checker.handle_inventory(node, peering, fetcher, &mut self.reads, &inventory);
                 self.announcer.set_withheld_epochs(self.manifests.list_withheld_epochs(node));
+                node.record_retractions(&inventory);
                 node.local.set_inventory(inventory);
                 self.announcer.refresh(node);
                 self.schedule.invalidate_needs();

@@ -13,6 +13,7 @@ use super::slice_backlog::SliceBacklog;
 use crate::ranges::subtract_ranges;
 use crate::saved_rule::SavedProof;
 use crate::wire::ids::Now;
+use crate::wire::job::Inventory;
 
 pub(crate) struct NodeState {
     pub(crate) now: Now,
@@ -44,6 +45,28 @@ impl NodeState {
         let inventory = self.local.get_inventory();
         let epochs = inventory.statements.get_attested(Topic::Archived) | &self.join_archived_epochs;
         subtract_ranges(&subtract_ranges(&epochs, &inventory.saved_epochs), &self.proofs.estimated_epochs)
+    }
+
+    /// Takes the statements of an inventory that is about to replace the current one.
+    pub(crate) fn record_retractions(&mut self, inventory: &Inventory) {
+        let (previous, next) = (&self.local.get_inventory().statements, &inventory.statements);
+        if !next.can_attest() {
+            return self.proofs.retracted_epochs.clear();
+        }
+        let epochs =
+            subtract_ranges(previous.get_attested(Topic::Archived), next.get_attested(Topic::Archived));
+        // An earlier audit has counted fewer holders than the archive has proven since.
+        self.proofs.unsaved_epochs = subtract_ranges(&self.proofs.unsaved_epochs, &epochs);
+        self.proofs.retracted_epochs.extend(epochs);
+    }
+
+    /// The epochs that the node does not fetch raw for safety: archived ones, and retracted ones until its own verdict.
+    pub(crate) fn list_exempt_epochs(&self) -> RangeSet<u64> {
+        let (proofs, inventory) = (&self.proofs, self.local.get_inventory());
+        let judged_epochs = [&inventory.saved_epochs, &proofs.estimated_epochs, &proofs.unsaved_epochs];
+        let retracted_epochs = (judged_epochs.into_iter())
+            .fold(proofs.retracted_epochs.clone(), |epochs, judged| subtract_ranges(&epochs, judged));
+        &self.list_archived_epochs() | &retracted_epochs
     }
 
     /// The size of the node's slices of `epochs`.

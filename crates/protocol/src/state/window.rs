@@ -8,6 +8,7 @@ use rangemap::RangeSet;
 
 use super::config::Role;
 use super::node::NodeState;
+use crate::ranges::subtract_ranges;
 use crate::wire::message::MAX_NEW_BLOCK_COUNT;
 
 const MAX_WINDOW_DURATION: Duration = Duration::from_hours(6);
@@ -61,14 +62,23 @@ impl NodeState {
 
     /// The raw bodies that the node announces as its window. The newest blocks are left out, since a peer that knows
     /// no window may still lack them.
-    pub(crate) fn list_window_heights(&self) -> RangeSet<u64> {
-        let local = &self.local;
+    ///
+    /// An archive adds the epochs that it has found saved, except `lost_epochs`. Their exemption ends with its signer's
+    /// retraction, so every peer that has not confirmed them yet would else fetch them raw.
+    pub(crate) fn list_window_heights(&self, lost_epochs: &RangeSet<u64>) -> RangeSet<u64> {
+        let (local, inventory) = (&self.local, self.local.get_inventory());
         let start = local.get_heights(self.get_presumed_saved_epochs().start).start;
         let end = local
             .get_unsealed_heights()
             .start
             .min(local.get_next_height().saturating_sub(MAX_NEW_BLOCK_COUNT));
-        &local.get_inventory().raw_heights & &RangeSet::from_iter((start < end).then_some(start..end))
+        let archived_epochs =
+            subtract_ranges(&(&inventory.archived_epochs & &inventory.saved_epochs), lost_epochs);
+        let archived_heights = (archived_epochs.iter()).map(|epochs| {
+            local.get_heights(epochs.start).start..local.get_heights(epochs.end - 1).end.min(end)
+        });
+        let heights = archived_heights.chain(Some(start..end)).filter(|heights| !heights.is_empty());
+        &inventory.raw_heights & &heights.collect()
     }
 
     /// Returns `epochs` without those of the window, which count against no other budget.

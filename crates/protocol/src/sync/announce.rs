@@ -73,6 +73,8 @@ pub(crate) struct Announcer {
     first_raw_height: Option<u64>,
     /// The epochs whose slice is not announced yet.
     withheld_epochs: RangeSet<u64>,
+    /// The raw epochs that are marked saved, and have lost their holders since.
+    lost_epochs: RangeSet<u64>,
     sent: BTreeMap<ConnectionId, SentAnnouncement>,
     /// The peers that this node has subscribed to; the one that last supplied a header comes last.
     subscriptions: VecDeque<ConnectionId>,
@@ -104,7 +106,7 @@ impl Announcer {
         } else {
             JoinState::Joining
         };
-        let window_heights = node.list_window_heights();
+        let window_heights = node.list_window_heights(&self.lost_epochs);
         let unsaved_heights = inventory.raw_heights.iter().flat_map(|heights| window_heights.gaps(heights));
         let mut next = Announcement {
             tip: node.local.get_tip(),
@@ -168,6 +170,13 @@ impl Announcer {
 
     pub(crate) fn has_outdated_weight(&self, node: &NodeState) -> bool {
         self.current.certificate_weight != node.local.certificates.get_announced_weight()
+    }
+
+    pub(crate) fn set_lost_epochs(&mut self, node: &NodeState, epochs: &RangeSet<u64>) {
+        if self.lost_epochs != *epochs {
+            self.lost_epochs.clone_from(epochs);
+            self.refresh(node);
+        }
     }
 
     /// Returns whether a [`refresh`](Self::refresh) is due.

@@ -110,9 +110,13 @@ impl SliceJoin {
         node.local.get_inventory().statements.can_attest() && self.deferred_epochs.contains(&epoch)
     }
 
-    /// Whether the node still copies epochs that an archive supplies, and has not given up on it.
+    /// Whether the node still copies epochs that an archive supplies, and has not given up on it. The holders of a
+    /// provisional id fail within seconds, which a restart of the archive exceeds.
     pub(super) fn is_copying_archive(&self, node: &NodeState) -> bool {
-        !self.has_failed() && !find_archived_epochs(node, &self.deferred_epochs).is_empty()
+        let has_given_up = (self.attempt.as_ref()).is_some_and(|attempt| {
+            attempt.has_failed && node.get_time() >= attempt.watch.on_time_at + ARCHIVE_OUTAGE_TIME
+        });
+        !has_given_up && !find_archived_epochs(node, &self.deferred_epochs).is_empty()
     }
 
     /// Whether the copy has nothing to fetch, and no awaited manifest has arrived lately.

@@ -23,6 +23,7 @@ impl Protocol {
         self.manifests.verifier.review_epochs(node, &self.rebuild, self.retention.has_joined);
         (self.needs.checked_epoch, self.needs.reads.test) =
             (checker.get_checked_epoch().or(self.manifests.verifier.epoch), checker.get_tested_symbols());
+        self.announcer.set_lost_epochs(node, &self.retention.lost_raw_epochs);
         if self.announcer.set_withheld_epochs(self.manifests.list_withheld_epochs(node)) {
             self.announcer.refresh(node);
         }
