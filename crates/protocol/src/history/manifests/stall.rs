@@ -88,7 +88,8 @@ impl StallWatch {
         let now = node.get_time();
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         let new_count = droplet_count - std::mem::replace(&mut self.droplet_count, droplet_count);
-        let allowance = self.measurement.map_or(MIN_DROPLET_ALLOWANCE, |(allowance, _)| allowance);
+        let allowance = (self.measurement.map_or(MIN_DROPLET_ALLOWANCE, |(allowance, _)| allowance))
+            .max(compute_limited_droplet_time(node) * CONTROL_TIME_FACTOR);
         let stall_lag = allowance * MAX_LAG_DROPLET_COUNT + grace_time;
         self.lag += elapsed / if fetcher.peers.are_loaded() { LOADED_TIME_DIVISOR } else { 1 };
         self.lag = self.lag.saturating_sub(allowance * new_count as u32).min(stall_lag + MIN_STALL_LAG);
@@ -150,4 +151,11 @@ impl StallWatch {
         let need = Need::new(Requester::Manifests, Priority::Urgent, request, byte_count);
         self.controls.extend(fetcher.get_engine(node, actions).fetch_from(need, source).map(|id| (id, now)));
     }
+}
+
+/// The time of one droplet at the download limit. On a full link, every control may be refused or time out.
+fn compute_limited_droplet_time(node: &NodeState) -> Duration {
+    let (coding, limit) = (&node.config.coding, node.config.payload_limits.download_bytes_per_s);
+    let droplet_bytes = coding.epoch_bytes as f64 / f64::from(coding.symbol_count);
+    Duration::from_secs_f64(limit.map_or(0.0, |bytes_per_s| droplet_bytes / bytes_per_s.get() as f64))
 }

@@ -1,6 +1,7 @@
 //! The copy of a joiner's slice, which falls back to a rebuild once it has stalled.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use cistern_protocol::peers::PeeringMessage;
@@ -149,6 +150,29 @@ fn joiner_copies_if_its_own_link_takes_5_s_for_each_droplet() {
         }
     }
     assert!(!inventory.slice_epochs.is_empty());
+}
+
+#[test]
+fn joiner_allows_for_its_download_limit_if_every_control_is_refused() {
+    let (mut network, _, announcement) = create_edited_joiner(|config, _| {
+        config.payload_limits.download_bytes_per_s = NonZeroU64::new(DROPLET_BYTES / 3)
+    });
+    for slice in [0, 1, 2, 3, 4] {
+        network.connect_peer(false, Announcement { slice, ..announcement.clone() });
+    }
+    let mut rebuilt_at = None;
+    network.run_for(200.0, |network, action| match action {
+        Action::Request { connection, id, request: Request::DropletRange { .. }, .. } => network
+            .send_control(
+                HONEST_ROUND_TRIP,
+                connection,
+                Control::Refuse { id, refusal: Refusal::Busy { retry_after_ms: 0 } },
+            ),
+        Action::Run(Job::OpenDecoder { .. }) => _ = rebuilt_at.get_or_insert(network.elapsed),
+        _ => {}
+    });
+    // Five droplets of 3 s, with eight times that for each.
+    assert!(rebuilt_at >= Some(Duration::from_secs(120)), "the joiner rebuilds at {rebuilt_at:?}");
 }
 
 #[test]
