@@ -171,7 +171,7 @@ fn wait_for_pending_copies(config: &NodeConfig) -> Result<bool> {
 /// Logs each change of readiness and of the tail alarm, so that the log alone tells whether the node works.
 async fn log_health(node: NodeHandle) -> Result<Infallible> {
     let (mut was_ready, mut tail_alarm) = (false, None);
-    let mut logged_reason = None;
+    let (mut logged_reason, mut has_logged_time_left) = (String::new(), false);
     let mut next_reason_time = Instant::now() + FIRST_REASON_DELAY;
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
@@ -179,10 +179,11 @@ async fn log_health(node: NodeHandle) -> Result<Infallible> {
         let Ok(status) = node.get_status().await else { return std::future::pending().await };
         let status = status.protocol;
         let delivered_height = format_height(status.delivered_height);
+        // Each plan is logged at once, and again when it first has a time left.
         if let Some(plan) = status.join_plan.as_ref().filter(|plan| plan.download_bytes > 0)
-            && (plan.time_left_s.is_some() || Instant::now() >= next_reason_time)
-            && logged_reason.replace(plan.reason.clone()).as_ref() != Some(&plan.reason)
+            && (plan.reason != logged_reason || plan.time_left_s.is_some() && !has_logged_time_left)
         {
+            (logged_reason, has_logged_time_left) = (plan.reason.clone(), plan.time_left_s.is_some());
             tracing::info!("plan: {}", format_plan(plan));
         }
         if status.ready && !was_ready {

@@ -152,6 +152,14 @@ impl Protocol {
             _ if config.is_full_rebuild => {
                 (JoinMethod::Rebuild, "an output or --join rebuild needs every body")
             }
+            JoinCause::HoldersServe
+                if config.join.is_dry_run && !config.join.requires_copy && self.node.is_provisional() =>
+            {
+                (
+                    JoinMethod::Slice,
+                    "a peer offers one sample slice id (the real join draws its own, and rebuilds history if three have no holder)",
+                )
+            }
             JoinCause::HoldersServe => {
                 (JoinMethod::Slice, "history has manifests, and a peer offers this slice id")
             }

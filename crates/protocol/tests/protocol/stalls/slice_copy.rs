@@ -243,6 +243,19 @@ fn joiner_that_requires_a_copy_waits_for_a_holder_and_says_why() {
 }
 
 #[test]
+fn dry_run_says_that_the_real_join_draws_another_id() {
+    for (draw_count, expected_text) in [(Some(1), "the real join draws its own"), (None, "this slice id")] {
+        let (mut network, _, announcement) = create_edited_joiner(|config, stored| {
+            (config.join.is_dry_run, stored.slice_draw_count) = (true, draw_count);
+        });
+        network.connect_peer(false, announcement);
+        network.run_for(5.0, |_, _| {});
+        let plan = network.node.get_status(get_clocks(network.elapsed)).join_plan.unwrap();
+        assert!(plan.method == JoinMethod::Slice && plan.reason.contains(expected_text), "{plan:?}");
+    }
+}
+
+#[test]
 fn only_an_empty_node_refuses_a_slice_that_cannot_fit() {
     for (free_disk_bytes, has_slice, is_halt_expected) in
         [(100, false, true), (100, true, false), (1 << 40, false, false)]
