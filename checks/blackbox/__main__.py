@@ -11,6 +11,7 @@ from pathlib import Path
 
 from .driver import Driver, RecoveryTimeoutError
 from .events import EventWriter, Setup
+from .firewall import enter_namespaces
 from .formats import StreamParser
 from .ledger import Ledger
 from .network import Environment, reserve_host_octet
@@ -22,12 +23,19 @@ EVENT_LOG_NAME = "events.jsonl"
 
 def record_run(name: str, seed: int, epoch_bytes: int, binary: Path, directory: Path) -> None:
     profile, run_scenario = SCENARIOS[name]
+    epoch_bytes = max(epoch_bytes, profile.min_epoch_mib << 20)
     (directory / "data").mkdir()
     (directory / "logs").mkdir()
     with (directory / EVENT_LOG_NAME).open("wb") as file, socket.socket() as reservation:
         log = EventWriter(file)
         ledger = Ledger(
-            seed, profile.block_interval_ms, epoch_bytes, profile.epoch_count, profile.seal_delay_blocks, log
+            seed,
+            profile.block_interval_ms,
+            epoch_bytes,
+            profile.epoch_count,
+            profile.seal_delay_blocks,
+            profile.has_handovers,
+            log,
         )
         environment = Environment(binary, directory, log, StreamParser(ledger.genesis), reserve_host_octet(reservation))
         environment.get_genesis_path().write_text(ledger.genesis.format_toml())
@@ -58,6 +66,8 @@ def main() -> int:
     arguments = parse_arguments()
     if arguments.command == "judge":
         return 0 if judge_log(arguments.event_log) else 1
+    if any(SCENARIOS[name][0].is_isolated for name in arguments.scenarios):
+        enter_namespaces()
     # The default action of SIGTERM would skip the `finally` blocks that kill the nodes.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     binary = arguments.binary.resolve(strict=True)

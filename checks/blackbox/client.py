@@ -10,7 +10,18 @@ from dataclasses import dataclass
 
 import msgspec
 
-from .events import EventWriter, Read, ReadyProbe, Requirement, ResponseEnd, Status, StatusProbe, Submission
+from .events import (
+    EventWriter,
+    Header,
+    HeaderRead,
+    Read,
+    ReadyProbe,
+    Requirement,
+    ResponseEnd,
+    Status,
+    StatusProbe,
+    Submission,
+)
 from .formats import StreamParser
 from .network import API_PORT, Node
 
@@ -26,7 +37,7 @@ class Response:
     end: ResponseEnd = "aborted"
 
 
-def send_request(node: Node, path: str, timeout_s: float, body: bytes | None = None) -> Response:
+def send_request(node: Node, path: str, timeout_s: float, body: bytes | None = None, port: int = API_PORT) -> Response:
     """Closes the connection after `timeout_s` without data, or at the first data after `timeout_s` in total.
 
     Raises an error of this host, such as EADDRNOTAVAIL or EMFILE, which must not be logged as the node's failure.
@@ -35,7 +46,7 @@ def send_request(node: Node, path: str, timeout_s: float, body: bytes | None = N
     chunks = []
     # Without a source address, `connect` skips every port that any process has bound on any address, and a large test
     # network on this host binds them all.
-    connection = http.client.HTTPConnection(node.address, API_PORT, timeout_s, source_address=(node.address, 0))
+    connection = http.client.HTTPConnection(node.address, port, timeout_s, source_address=(node.address, 0))
     with contextlib.closing(connection):
         try:
             connection.connect()
@@ -63,6 +74,7 @@ class Client:
     parser: StreamParser
     timeout_s: float
     requirement: Requirement | None = None
+    awaits_link: bool = False
 
     def submit_blocks(self, node: Node, heights: range, stream: bytes, forgery: str | None = None) -> Submission:
         response = send_request(node, "/v1/blocks", self.timeout_s, stream)
@@ -70,7 +82,15 @@ class Client:
         next_height = json.loads(response.body)["next_height"] if has_height else None
         certified_heights = self.parser.list_certified_heights(stream)
         event = Submission(
-            node.name, response.start_s, response.code, heights[0], heights[-1], forgery, next_height, certified_heights
+            node.name,
+            response.start_s,
+            response.code,
+            heights[0],
+            heights[-1],
+            forgery,
+            next_height,
+            certified_heights,
+            self.awaits_link,
         )
         self.log.write_event(event)
         return event
@@ -83,6 +103,12 @@ class Client:
         path += "" if until_height is None else f"&until={until_height}"
         path += "&follow=true" if follow else ""
         return self._read_records(node, path, True, from_height, until_height, follow)
+
+    def read_header(self, node: Node, height: int) -> None:
+        response = send_request(node, f"/v1/headers/{height}", self.timeout_s)
+        has_header = response.end == "clean" and response.code == 200
+        header = msgspec.json.decode(response.body, type=Header) if has_header else None
+        self.log.write_event(HeaderRead(node.name, response.start_s, response.code, height, header))
 
     def probe_ready(self, node: Node) -> None:
         response = send_request(node, "/v1/ready", self.timeout_s)

@@ -8,7 +8,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 from .client import Client
-from .events import Recovery, Requirement, Status, Submission
+from .events import Answer, Measurement, Recovery, Requirement, Status, Submission
 from .ledger import Ledger
 from .network import Environment, Network, Node
 
@@ -28,6 +28,10 @@ class Profile:
     # The last epoch is sealed by the block that is produced this many intervals after the start.
     seal_delay_blocks: int = -10
     output_node_indices: frozenset[int] = frozenset()
+    has_handovers: bool = False
+    min_epoch_mib: int = 0
+    # Whether the run needs private namespaces, in which it can cut nodes off.
+    is_isolated: bool = False
 
 
 class RecoveryTimeoutError(Exception):
@@ -36,6 +40,7 @@ class RecoveryTimeoutError(Exception):
 
 class Driver:
     def __init__(self, profile: Profile, environment: Environment, ledger: Ledger, seed: int) -> None:
+        self.profile = profile
         self.environment = environment
         self.ledger = ledger
         self.generator = random.Random(seed)
@@ -46,6 +51,12 @@ class Driver:
     def create_client(self, requirement: Requirement | None = None) -> Client:
         """Returns a client for requests that no fault interrupts."""
         return replace(self.client, timeout_s=REQUIRED_REQUEST_TIMEOUT_S, requirement=requirement)
+
+    def log_answer(self, subject: str, actual: object, expected: object, detail: str = "") -> None:
+        self.environment.log.write_event(Answer(subject, detail, actual, expected))
+
+    def log_measurement(self, subject: str, node: Node, value: int, limit: int) -> None:
+        self.environment.log.write_event(Measurement(subject, node.name, value, limit))
 
     def submit_blocks(self, node: Node, heights: range) -> Submission:
         stream = self.ledger.encode_stream(heights[0], heights[-1], self.generator)
@@ -60,7 +71,14 @@ class Driver:
 
     def start_node(self, node: Node, seed_peers: list[Node], *arguments: str) -> None:
         node.start_process(seed_peers, *arguments)
-        self.wait_for_nodes("the API answers after a start", [node], lambda _: True)
+        self.wait_until(
+            "the API answers after a start",
+            lambda: [] if self.client.probe_status(node) or not node.is_alive() else [node.name],
+        )
+        if not node.is_alive():
+            # `stop_process` logs the unexpected exit.
+            node.stop_process()
+            raise RecoveryTimeoutError
 
     def wait_for_delivery(self, nodes: list[Node], height: int) -> None:
         self.wait_for_nodes(

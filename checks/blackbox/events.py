@@ -8,10 +8,13 @@ from typing import BinaryIO, Literal
 
 import msgspec
 
-FaultAction = Literal["start", "kill", "terminate", "pause", "resume", "wipe", "damage", "truncate_output"]
+FaultAction = Literal[
+    "start", "kill", "terminate", "pause", "resume", "wipe", "damage", "truncate_output",
+    "cut_off", "reconnect", "snapshot", "rollback", "false_branch",
+]  # fmt: skip
 ResponseEnd = Literal["clean", "aborted", "closed_by_client"]
 # Why a read must succeed.
-Requirement = Literal["acknowledged", "below_next_height", "certified", "restored", "unpruned", "recovered"]
+Requirement = Literal["acknowledged", "below_next_height", "certified", "restored", "unpruned", "recovered", "drained"]
 
 
 class Block(msgspec.Struct, array_like=True):
@@ -31,6 +34,18 @@ class Status(msgspec.Struct):
     coverage_alarm: str | None
     banned_peer_count: int
     banned_peers: list[dict[str, object]]
+    held_height: int | None
+    local_error: str | None
+    manifest_key_alarm: str | None
+    validators: list[object]
+
+
+class Header(msgspec.Struct):
+    height: int
+    id: str
+    parent_id: str
+    timestamp_ms: int
+    body_bytes: int
 
 
 class BaseEvent(msgspec.Struct, tag=True, kw_only=True):
@@ -58,12 +73,13 @@ class Produced(BaseEvent):
     digest: str
     body_bytes: int
     record_bytes: int
+    header: Header
 
 
 class Fault(BaseEvent):
     """Logged before the action, except for `kill` and `terminate`, which are logged once the process has ended.
 
-    The `detail` of a `start` is the IP address that peers dial.
+    The `detail` of a `start` is the IP address that peers dial, and that of a `false_branch` the node's IP address.
     """
 
     node: str
@@ -90,6 +106,8 @@ class Submission(Exchange):
     forgery: str | None
     next_height: int | None
     certified_heights: list[int]
+    # The scenario has deleted the node's headers, so a 409 may also ask for the later records that link these.
+    awaits_link: bool = False
 
 
 class Read(Exchange):
@@ -109,6 +127,13 @@ class Read(Exchange):
 
     def is_certified(self) -> bool:
         return self.is_complete() and all(block.certificate == "valid" for block in self.blocks)
+
+
+class HeaderRead(Exchange):
+    """`GET /v1/headers/{from_height}`."""
+
+    from_height: int
+    header: Header | None
 
 
 class ReadyProbe(Exchange):
@@ -182,6 +207,24 @@ class CommandExit(BaseEvent):
     expected_exit_code: int
 
 
+class Answer(BaseEvent):
+    """A value that a command or a node returned, and the one that the manual and the scenario's own data imply."""
+
+    subject: str
+    detail: str
+    actual: object
+    expected: object
+
+
+class Measurement(BaseEvent):
+    """A quantity for which a flag or the manual gives an upper bound."""
+
+    subject: str
+    node: str
+    value: int
+    limit: int
+
+
 class Recovery(BaseEvent):
     """The outcome of waiting for `condition`, which `pending` had not met at the timeout."""
 
@@ -206,6 +249,9 @@ Event = (
     | DirectorySize
     | PeakMemory
     | CommandExit
+    | HeaderRead
+    | Answer
+    | Measurement
     | Recovery
 )
 

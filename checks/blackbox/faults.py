@@ -7,14 +7,19 @@ import shutil
 import threading
 import time
 from collections.abc import Iterator
+from pathlib import Path
 
 from .client import Client
+from .firewall import CUT_OFF_KINDS, cut_off_node, reconnect_node
 from .network import Network, Node
 from .workers import repeat_steps
 from .workload import DURABLE_NODE_COUNT, FOCUS_NODE_COUNT
 
 PROCESS_FAULTS = ["kill", "kill", "terminate", "pause", "pause", "truncate_output"]
 DISK_FAULTS = ["wipe", "damage", "damage_running"]
+# Added in private namespaces.
+NETWORK_FAULTS = [*CUT_OFF_KINDS, "partition"]
+OLD_DISK_FAULTS = ["old_disk"] * 4
 # Longer than the 20 blocks within which a node may report ready.
 LONG_OUTAGE_BLOCKS = 24
 DAMAGED_FILE_COUNT = 3
@@ -65,8 +70,31 @@ def wipe_directory(node: Node) -> None:
     node.is_damaged = False
 
 
+def get_snapshot_path(node: Node) -> Path:
+    return node.data_directory.with_suffix(".snapshot")
+
+
+def take_snapshot(node: Node) -> None:
+    """Copies the directory of a stopped node that is not damaged."""
+    node.log_fault("snapshot")
+    shutil.rmtree(get_snapshot_path(node), ignore_errors=True)
+    shutil.copytree(node.data_directory, get_snapshot_path(node))
+
+
+def restore_snapshot(node: Node) -> None:
+    node.log_fault("rollback")
+    shutil.rmtree(node.data_directory, ignore_errors=True)
+    shutil.copytree(get_snapshot_path(node), node.data_directory)
+    node.is_damaged = False
+
+
 class FaultInjector:
-    def __init__(self, network: Network, client: Client, block_interval_s: float, concurrent_count: int) -> None:
+    def __init__(
+        self, network: Network, client: Client, block_interval_s: float, concurrent_count: int, is_isolated: bool
+    ) -> None:
+        self._process_faults = PROCESS_FAULTS + (NETWORK_FAULTS if is_isolated else [])
+        self._disk_faults = DISK_FAULTS + (OLD_DISK_FAULTS if is_isolated else [])
+        self._is_isolated = is_isolated
         self._network = network
         self._client = client
         self._block_interval_s = block_interval_s
@@ -91,11 +119,13 @@ class FaultInjector:
             nodes = [node for node in self._network.get_running_nodes() if node not in self._selected_nodes]
             node = generator.choice(nodes[:FOCUS_NODE_COUNT] if generator.random() < 0.5 else nodes)
             self._selected_nodes.add(node)
-        fault = generator.choice(PROCESS_FAULTS + (DISK_FAULTS if node.index >= DURABLE_NODE_COUNT else []))
+        fault = generator.choice(self._process_faults + (self._disk_faults if node.index >= DURABLE_NODE_COUNT else []))
         outage_blocks = LONG_OUTAGE_BLOCKS if generator.random() < 0.15 else generator.uniform(0, 3)
         self._apply_fault(node, fault, generator)
         self._undo_event.wait(outage_blocks * self._block_interval_s)
-        if node.state == "paused":
+        if fault in NETWORK_FAULTS:
+            reconnect_node(node, fault)
+        elif node.state == "paused":
             node.set_paused(False)
         elif node.state == "stopped":
             self._network.start_nodes([node], generator)
@@ -108,7 +138,9 @@ class FaultInjector:
             self._selected_nodes.remove(node)
 
     def _apply_fault(self, node: Node, fault: str, generator: random.Random) -> None:
-        if fault == "pause":
+        if fault in NETWORK_FAULTS:
+            cut_off_node(node, fault)
+        elif fault == "pause":
             node.set_paused(True)
         elif fault != "damage_running":
             node.stop_process("terminate" if fault == "terminate" else "kill")
@@ -118,3 +150,8 @@ class FaultInjector:
             wipe_directory(node)
         elif fault == "truncate_output":
             truncate_output(node, generator)
+        elif fault == "old_disk" and get_snapshot_path(node).exists():
+            restore_snapshot(node)
+        is_intact = node.state == "stopped" and not node.is_damaged and node.data_directory.exists()
+        if self._is_isolated and is_intact and (not get_snapshot_path(node).exists() or generator.random() < 0.2):
+            take_snapshot(node)

@@ -54,14 +54,20 @@ class History:
         return max((f.end_s for f in self._faults[node] if f.action == action and f.end_s <= time_s), default=0.0)
 
     def is_damaged(self, node: str, time_s: float) -> bool:
-        return self.get_last_fault_s(node, "damage", time_s) > self.get_last_fault_s(node, "wipe", time_s)
+        replacement_s = max(self.get_last_fault_s(node, action, time_s) for action in ("wipe", "rollback"))
+        return self.get_last_fault_s(node, "damage", time_s) > replacement_s
 
     def get_acknowledgments(self, exchange: Exchange) -> list[Submission]:
-        """Returns the earlier 200 responses of this node that no wipe or damage has voided."""
+        """Returns the earlier 200 responses of this node that no wipe, rollback or damage has voided."""
         if self.is_damaged(exchange.node, exchange.end_s):
             return []
         wipe_s = self.get_last_fault_s(exchange.node, "wipe", exchange.end_s)
-        return [s for s in self._acknowledgments[exchange.node] if wipe_s < s.start_s and s.end_s < exchange.start_s]
+        earlier = [s for s in self._acknowledgments[exchange.node] if wipe_s < s.start_s and s.end_s < exchange.start_s]
+        for fault in self._faults[exchange.node]:
+            if fault.action == "rollback" and fault.end_s <= exchange.end_s:
+                snapshot_s = self.get_last_fault_s(exchange.node, "snapshot", fault.end_s)
+                earlier = [s for s in earlier if s.end_s < snapshot_s or s.start_s > fault.end_s]
+        return earlier
 
     def get_process_statuses(self, node: str, time_s: float) -> list[tuple[StatusProbe, Status]]:
         """Returns the statuses that certainly came from the last process that started before `time_s`."""

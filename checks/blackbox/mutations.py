@@ -6,6 +6,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from . import promises
+from .command_mutations import mutate_commands
 from .events import (
     Block,
     CommandExit,
@@ -153,9 +154,18 @@ def mutate_fork(history: History) -> Mutations:
     yield "ready after a fork", promises.check_fork_halts, replace(probe, start_s=restart.end_s, end_s=restart.end_s)
 
 
+def mutate_clocks(history: History) -> Mutations:
+    probe, status = next(history.select_statuses())
+    yield "ready on a slow clock", promises.check_readiness, replace(probe, status=replace(status, ready=True))
+    yield "200 on a slow clock", promises.check_readiness, replace(history.select_events(ReadyProbe)[0], code=200)
+
+
 MUTATIONS_BY_SCENARIO = {
+    "clocks": mutate_clocks,
     "small": mutate_random_faults,
     "large": mutate_random_faults,
+    "small-partitions": mutate_random_faults,
+    "large-partitions": mutate_random_faults,
     "reinstall": mutate_reinstall,
     "next-height": mutate_next_height,
     "lost-epoch": mutate_lost_epoch,
@@ -168,7 +178,12 @@ MUTATIONS_BY_SCENARIO = {
 def apply_mutations(events: list[Event]) -> dict[str, bool]:
     """Returns for each mutation whether its check has reported the falsified event."""
     history = History(events)
+    scenario = history.setup.scenario
+    mutations = list(MUTATIONS_BY_SCENARIO[scenario](history)) if scenario in MUTATIONS_BY_SCENARIO else []
+    mutations += mutate_commands(history)
+    if not mutations:
+        raise ValueError(f"the log of {scenario} has no event to falsify")
     return {
         name: any(event is false_event for event, _ in check(History([*events, false_event])))
-        for name, check, false_event in MUTATIONS_BY_SCENARIO[history.setup.scenario](history)
+        for name, check, false_event in mutations
     }

@@ -1,6 +1,7 @@
 """Starts, signals and stops `cistern` processes. Each host has a loopback address in its own /24."""
 
 import contextlib
+import os
 import random
 import signal
 import socket
@@ -16,6 +17,7 @@ from .formats import StreamParser
 RESERVATION_PORT = 19399
 PEER_PORT = 19400
 API_PORT = 19401
+RPC_PORT = 19398
 SEED_PEER_COUNT = 4
 COMMAND_TIMEOUT_S = 300
 # Less than an epoch, so that blocks from the pipe also wait on disk.
@@ -68,12 +70,21 @@ class Node:
         self.log_path = environment.directory / "logs" / f"{self.name}.log"
         self.state: Literal["stopped", "running", "paused"] = "stopped"
         self.is_damaged = False
+        self.genesis_path = environment.get_genesis_path()
+        self.slice_id: int | None = index
+        # Every start adds these flags and environment variables.
+        self.extra_arguments: list[str] = []
+        self.extra_variables: dict[str, str] = {}
 
     def get_listen_address(self) -> str:
         return f"{self._peer_host}:{self._peer_port}"
 
     def is_alive(self) -> bool:
         return self._process is not None and self._process.poll() is None
+
+    def get_process_id(self) -> int | None:
+        process = self._process
+        return process.pid if process else None
 
     def log_fault(self, action: FaultAction, detail: str = "") -> None:
         self._environment.log.write_event(Fault(self.name, action, detail))
@@ -153,7 +164,7 @@ class Node:
         )
 
     def get_node_arguments(self, seed_peers: list["Node"]) -> list[str]:
-        arguments = ["--slice-id", str(self.index)]
+        arguments = [*self.extra_arguments, *([] if self.slice_id is None else ["--slice-id", str(self.slice_id)])]
         arguments += ["--listen", self.get_listen_address(), "--api", f"{self.address}:{API_PORT}"]
         arguments += format_peer_arguments(seed_peers)
         return arguments + (["--output", str(self.output_path)] if self.output_path else [])
@@ -172,11 +183,12 @@ class Node:
     def _spawn_command(
         self, arguments: list[str], stdin: int = subprocess.DEVNULL, stdout: int | None = None
     ) -> subprocess.Popen[bytes]:
-        paths = ["--genesis", str(self._environment.get_genesis_path())]
-        paths += [] if "--archive" in arguments else ["--data-dir", str(self.data_directory)]
+        paths = ["--genesis", str(self.genesis_path)]
+        paths += [] if arguments[:2] == ["verify", "--archive"] else ["--data-dir", str(self.data_directory)]
         command = [str(self._environment.binary), arguments[0], *paths, *arguments[1:]]
         with self.log_path.open("ab") as log_file:
-            return subprocess.Popen(command, stdin=stdin, stdout=stdout or log_file, stderr=log_file)
+            variables = os.environ | self.extra_variables
+            return subprocess.Popen(command, stdin=stdin, stdout=stdout or log_file, stderr=log_file, env=variables)
 
     def run_command(self, description: str, arguments: list[str], expected_exit_code: int, stream: bytes = b"") -> None:
         with self.run_in_background(arguments, stdin=subprocess.PIPE) as process:

@@ -8,6 +8,7 @@ from .events import (
     BaseEvent,
     CommandExit,
     DirectorySize,
+    Fault,
     OutputFile,
     PeakMemory,
     ProofCheck,
@@ -74,7 +75,11 @@ def check_status_codes(history: History) -> Breaches:
     for submission in history.select_events(Submission):
         if submission.code not in (None, 408, 409, 503, 400 if submission.forgery else 200):
             yield submission, f"status code {submission.code} for forgery={submission.forgery}"
-        if submission.code == 409 and (submission.next_height or 0) >= max(submission.first_height, 1):
+        if (
+            submission.code == 409
+            and not submission.awaits_link
+            and (submission.next_height or 0) >= max(submission.first_height, 1)
+        ):
             yield submission, "409 without a gap"
 
 
@@ -204,9 +209,11 @@ def check_disk_use(history: History) -> Breaches:
 
 
 def check_bans(history: History) -> Breaches:
+    liar_hosts = {fault.detail for fault in history.select_events(Fault) if fault.action == "false_branch"}
     for probe, status in history.select_statuses():
-        if status.banned_peer_count:
-            yield probe, "a ban in a network in which no peer lies"
+        liar_count = sum(str(peer["address"]).split(":")[0] in liar_hosts for peer in status.banned_peers)
+        if status.banned_peer_count > liar_count:
+            yield probe, "a ban of a peer that has not lied"
 
 
 def check_rebuilds(history: History) -> Breaches:

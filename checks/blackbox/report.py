@@ -5,7 +5,8 @@ from pathlib import Path
 
 import msgspec
 
-from .events import Exchange, Fault, Read, Submission, read_events
+from .command_promises import COMMAND_CHECKS
+from .events import Answer, Exchange, Fault, Measurement, Read, Submission, read_events
 from .history import History
 from .mutations import apply_mutations
 from .promises import CHECKS, select_deliveries
@@ -24,6 +25,8 @@ def count_events(history: History) -> Counter[str]:
             kind = "Stream"
         end = f" {exchange.end}" if isinstance(exchange, Read) and exchange.code == 200 else ""
         counts[f"{kind} {exchange.code or 'unanswered'}{end}"] += 1
+    counts["answers compared"] = len(history.select_events(Answer))
+    counts["measurements"] = len(history.select_events(Measurement))
     counts["blocks compared"] = sum(len(delivery.blocks) for delivery in select_deliveries(history))
     return counts
 
@@ -34,7 +37,7 @@ def judge_log(path: Path) -> bool:
     history = History(events)
     print(", ".join(f"{name}: {count}" for name, count in sorted(count_events(history).items())))
     breach_count = 0
-    for check in CHECKS:
+    for check in CHECKS + COMMAND_CHECKS:
         breaches = list(check(history))
         breach_count += len(breaches)
         for event, reason in breaches[:MAX_PRINTED_BREACHES]:

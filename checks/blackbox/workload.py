@@ -5,6 +5,7 @@ import threading
 from collections import defaultdict
 
 from .client import Client
+from .commands import read_with_command
 from .ledger import FORGERIES, Ledger
 from .network import Network, Node
 from .workers import Step
@@ -31,6 +32,10 @@ class Workload:
     def get_steps(self) -> list[Step]:
         readers = [self._read_block, self._read_block, self._read_stream, self._read_stream, self._read_stream]
         return [self._feed_blocks, self._feed_blocks, self._submit_forgery, *readers, *[self._probe_node] * 3]
+
+    def get_command_steps(self) -> list[Step]:
+        """Returns the clients of the commands and requests that release 0.3.0 added."""
+        return [self._read_header, self._read_with_command, self._submit_retired_forgery]
 
     def _draw_node(self, generator: random.Random) -> Node:
         nodes = self._network.get_running_nodes() or self._network.nodes
@@ -77,6 +82,19 @@ class Workload:
 
     def _read_block(self, generator: random.Random) -> None:
         self._client.read_block(self._draw_node(generator), self._draw_height(generator))
+
+    def _submit_retired_forgery(self, generator: random.Random) -> None:
+        height = min(self._get_max_height(), self._draw_height(generator))
+        record = self._ledger.forge_record(height, "retired_keys", generator)
+        self._client.submit_blocks(self._draw_node(generator), range(height, height + 1), record, "retired_keys")
+
+    def _read_header(self, generator: random.Random) -> None:
+        self._client.read_header(self._draw_node(generator), self._draw_height(generator))
+
+    def _read_with_command(self, generator: random.Random) -> None:
+        seed_peers = [self._draw_node(generator) for _ in range(2)]
+        height, has_proof = self._draw_height(generator), generator.random() < 0.5
+        read_with_command(self._network.environment, self._ledger, seed_peers, height, has_proof)
 
     def _read_stream(self, generator: random.Random) -> None:
         from_height = self._draw_height(generator)

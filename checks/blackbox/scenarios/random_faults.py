@@ -40,19 +40,23 @@ class RandomFaults:
         self._imported_certificate_heights: list[int] = []
         self._can_save = len(self._network.nodes) >= MIN_SAVED_SLICES
         self._workload = Workload(self._ledger, self._network, self._client, driver.imported_block_count)
-        self._injector = FaultInjector(self._network, self._client, self._block_interval_s, concurrent_fault_count)
+        self._injector = FaultInjector(
+            self._network, self._client, self._block_interval_s, concurrent_fault_count, driver.profile.is_isolated
+        )
+        command_steps = self._workload.get_command_steps() if driver.profile.is_isolated else []
+        self._client_steps = [*self._workload.get_steps(), *command_steps]
 
     def run_phases(self) -> None:
         self._import_history()
         self._network.start_nodes(self._network.nodes, self._generator)
         self._workload.max_height = self._ledger.epoch_last_heights[-1] - 1
-        with repeat_steps(self._workload.get_steps(), REQUEST_DELAY_S, self._generator):
+        with repeat_steps(self._client_steps, REQUEST_DELAY_S, self._generator):
             self._seal_last_epoch()
             self._interrupt_feed()
             self._network.kill_nodes()
         self._read_acknowledged_blocks()
         self._network.start_nodes(self._network.nodes, self._generator)
-        steps = [*self._workload.get_steps(), self._sample_pruned_node]
+        steps = [*self._client_steps, self._sample_pruned_node]
         with repeat_steps(steps, REQUEST_DELAY_S, self._generator):
             delivered_height = self._recover_network()
             self._rebuild_after_loss()
