@@ -16,6 +16,7 @@ from .random_faults import OUTPUT_NODE_INDICES, RandomFaults
 from .reinstall import run_reinstall
 from .schedule import run_schedule
 from .submissions import run_fork, run_lost_epoch, run_next_height
+from .upload_limit import run_upload_limit
 
 
 def create_isolated_profile(node_count: int, epoch_count: int) -> Profile:
@@ -42,6 +43,7 @@ SCENARIOS: dict[str, tuple[Profile, Callable[[Driver], None]]] = {
     "lost-files": (create_isolated_profile(node_count=1, epoch_count=3), run_lost_files),
     "schedule": (create_isolated_profile(node_count=8, epoch_count=3), run_schedule),
     "clocks": (create_isolated_profile(node_count=11, epoch_count=2), run_clocks),
+    "upload-limit": (create_isolated_profile(node_count=2, epoch_count=3), run_upload_limit),
     "cometbft": (
         Profile(node_count=8, epoch_count=5, block_interval_ms=500, is_isolated=True),
         lambda driver: CometFeed(driver).run_phases(),

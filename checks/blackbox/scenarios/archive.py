@@ -50,8 +50,16 @@ class ArchiveStart:
         self._workload.max_height = driver.ledger.epoch_last_heights[-1] - 1
         with repeat_steps(steps, REQUEST_DELAY_S, self._generator):
             self._start_volunteers()
+            driver.wait_for_nodes(
+                "the archive node finds its epochs saved",
+                [self._server],
+                lambda status: (status.saved_height or 0) >= driver.imported_block_count - 1,
+            )
             self._verify_history(is_saved=True)
             report_phase("the archive node restarts without its archive")
+            # With `--join slice`, the only holder of an id would wait for good after the loss of its disk.
+            for node in self._volunteers:
+                node.extra_arguments = []
             self._server.stop_process()
             self._server.extra_arguments = signer_arguments
             driver.start_node(self._server, self._volunteers[:4])
@@ -104,7 +112,10 @@ class ArchiveStart:
         seeds = self._driver.network.draw_seed_peers(self._generator)
         arguments = format_network_arguments(self._environment, seeds)
         arguments += [] if is_saved else ["--timeout-s", str(UNSAVED_TIMEOUT_S)]
-        for mode in (["--network"], ["--archive", str(self._archive)]):
+        # While the feed withholds the seal, the chain has halted, and `--network` needs a last epoch.
+        last_epoch = self._driver.profile.imported_epoch_count - 1
+        epochs = [] if self._workload.max_height is None else ["--until-epoch", str(last_epoch)]
+        for mode in (["--network", *epochs], ["--archive", str(self._archive)]):
             exit_code = run_command(self._environment, "verify", *mode, *arguments).returncode
             self._driver.log_answer(f"verify {mode[0]} with {is_saved=}", exit_code, 0 if is_saved else 3)
 

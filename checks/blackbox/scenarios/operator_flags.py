@@ -4,7 +4,6 @@ import contextlib
 import json
 import os
 import random
-import tempfile
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -17,7 +16,6 @@ from ..workers import repeat_steps
 
 MAX_CONNECTIONS = 64
 CACHE_LIMIT_BYTES = 1_000_000
-MONTHLY_UPLOAD_LIMIT_BYTES = 3_000_000
 VERIFY_HISTORY_RATE = "1MB/s"
 RESTART_COUNT = 3
 CACHED_READ_COUNT = 60
@@ -54,7 +52,6 @@ class OperatorFlags:
         storage = self._start_joiner("--role", "storage")
         reader = self._start_joiner("--role", "reader", "--cache-limit", str(CACHE_LIMIT_BYTES))
         limited = self._start_joiner("--max-connections", str(MAX_CONNECTIONS), "--join", "rebuild")
-        metered = self._start_joiner("--monthly-upload-limit", str(MONTHLY_UPLOAD_LIMIT_BYTES), "--join", "slice")
 
         def sample_sockets(_: random.Random) -> None:
             if process_id := limited.get_process_id():
@@ -63,12 +60,11 @@ class OperatorFlags:
                     self._driver.log_measurement("--max-connections", limited, count, MAX_CONNECTIONS)
 
         with repeat_steps([sample_sockets], 1, self._generator):
-            seal_last_epoch([storage, reader, limited, metered])
+            seal_last_epoch([storage, reader, limited])
             self._driver.wait_for_chain(limited, self._archived_height)
         self._verify_copied_history()
         self._inspect_roles(storage, reader)
         self._fill_cache(reader)
-        self._spend_upload_limit(metered)
 
     def _start_joiner(self, *arguments: str) -> Node:
         """It takes the slice id of a volunteer. The fault injector and the workload also use it."""
@@ -103,7 +99,8 @@ class OperatorFlags:
         driver.log_answer("census finds each volunteer's slice id", {key: found.get(key) for key in true_ids}, true_ids)
         for node in self._generator.sample(self._volunteers, SAMPLED_NODE_COUNT):
             response = json.loads(run_command(environment, "peers", "--json", *format_api_arguments(node)).stdout)
-            peers = [peer for peer in response["peers"] if peer["key"] in true_ids]
+            # A peer that has just connected has announced no slice yet.
+            peers = [peer for peer in response["peers"] if peer["key"] in true_ids and peer["slice_id"] is not None]
             listed = [[peer["address"].split(":")[0], peer["slice_id"]] for peer in peers]
             true_rows = [[nodes[peer["key"]].address, true_ids[peer["key"]]] for peer in peers]
             driver.log_answer("peers lists true addresses and slice ids", [bool(peers), listed], [True, true_rows])
@@ -125,6 +122,9 @@ class OperatorFlags:
         status = fetch_json(node, "/v1/status")
         answer = [status["ready"], status["slice_epoch_count"], (status["join_plan"] or {}).get("method")]
         driver.log_answer("--join slice waits for an id that nobody holds", answer, [False, 0, "wait"])
+        node.extra_arguments = ["--join", "auto"]
+        self._restart_node(node)
+        self._wait_for_field(node, "slice_epoch_count", driver.profile.imported_epoch_count)
         node.stop_process()
 
     def _verify_copied_history(self) -> None:
@@ -171,17 +171,3 @@ class OperatorFlags:
                     path.write_bytes(flip_bit(path.read_bytes(), self._generator.randrange(path.stat().st_size)))
                 self._restart_node(reader)
                 driver.wait_for_delivery([reader], 0)
-
-    def _spend_upload_limit(self, node: Node) -> None:
-        """Sums the uploads of the processes, so the result does not rest on the node's persistent counter."""
-        report_phase("--monthly-upload-limit across kills")
-        uploaded_bytes = 0
-        for _ in range(RESTART_COUNT):
-            for _ in range(2):
-                arguments = format_network_arguments(self._driver.environment, [node])
-                arguments += ["--data-dir", tempfile.mkdtemp(dir=node.data_directory.parent), "--join", "rebuild"]
-                run_command(self._driver.environment, "rebuild", *arguments, "--timeout-s", 8)
-            status = fetch_json(node, "/v1/status")
-            uploaded_bytes += status["uploaded_bytes"]
-            self._restart_node(node)
-        self._driver.log_measurement("--monthly-upload-limit", node, uploaded_bytes, MONTHLY_UPLOAD_LIMIT_BYTES)
