@@ -58,7 +58,9 @@ def run_trial(driver: Driver, source: Node, index: int, losses: list[Loss], seed
     try:
         driver.start_node(node, [])
         client = driver.create_client()
-        is_whole = driver.client.read_stream(node, 0, tip_height).is_complete()
+        # In the other trials, the node must find the loss with no read.
+        if generator.random() < 0.5:
+            driver.client.read_stream(node, 0, tip_height)
         if has_superblock:
             status = client.probe_status(node)
             is_reported = bool(status and (status.local_error or not status.ready))
@@ -68,11 +70,8 @@ def run_trial(driver: Driver, source: Node, index: int, losses: list[Loss], seed
         height = tip_height if has_superblock else tip_height - MAX_READY_LAG_BLOCKS
         code = driver.client.read_block(node, height).code
         driver.log_answer("a lost block is not denied with 404", code == 404, False, detail)
-        # A truncation within a sealed epoch's log is found only by a read or the scrub, so each gets one repost.
-        for _ in losses:
-            if not is_whole:
-                repost_blocks(driver, node, tip_height if has_superblock else 0)
-                is_whole = driver.client.read_stream(node, 0, tip_height).is_complete()
+        # With no current superblock, a lost epoch looks pruned, and the manual says to post from its first height.
+        repost_blocks(driver, node, tip_height if has_superblock else 0)
         node.stop_process()
         driver.start_node(node, [])
         driver.create_client("below_next_height").read_stream(node, 0, tip_height)
