@@ -10,6 +10,7 @@ from .clocks import run_clocks
 from .cometbft import CometFeed
 from .drain import DrainRounds
 from .lost_files import run_lost_files
+from .lost_headers import run_lost_headers
 from .output_files import run_output_files
 from .pins import Pins
 from .random_faults import OUTPUT_NODE_INDICES, RandomFaults
@@ -41,6 +42,8 @@ SCENARIOS: dict[str, tuple[Profile, Callable[[Driver], None]]] = {
     "drain": (create_isolated_profile(node_count=8, epoch_count=4), lambda driver: DrainRounds(driver).run_rounds()),
     "pins": (create_isolated_profile(node_count=4, epoch_count=3), lambda driver: Pins(driver).run_phases()),
     "lost-files": (create_isolated_profile(node_count=1, epoch_count=3), run_lost_files),
+    # Each epoch has over 256 blocks, so that the damage ends far above the first lost end of an epoch.
+    "lost-headers": (Profile(2, 4, has_handovers=True, min_epoch_mib=21, is_isolated=True), run_lost_headers),
     "schedule": (create_isolated_profile(node_count=8, epoch_count=3), run_schedule),
     "clocks": (create_isolated_profile(node_count=11, epoch_count=2), run_clocks),
     "upload-limit": (create_isolated_profile(node_count=2, epoch_count=3), run_upload_limit),

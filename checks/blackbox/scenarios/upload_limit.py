@@ -5,11 +5,28 @@ import time
 from ..commands import fetch_json
 from ..driver import Driver
 from ..faults import wipe_directory
+from ..network import Node
 
 LIMIT_BYTES = 80_000_000
-# Without the limit, the rounds would upload about twice `LIMIT_BYTES`.
 UPLOAD_RATE = "8MB/s"
-ROUND_COUNT = 50
+# Without the limit, the rounds would upload about twice `LIMIT_BYTES`.
+ROUND_COUNT = 32
+MAX_ROUND_BYTES = 10_000_000
+# A holder that still serves at its limit then has time to do so.
+PAUSED_ROUND_S = 2
+
+
+def wait_for_upload(driver: Driver, holder: Node, min_bytes: int) -> int:
+    """Returns the bytes that the process has uploaded, once they reach `min_bytes` or it has paused."""
+
+    def get_pending() -> list[str]:
+        status = fetch_json(holder, "/v1/status")
+        if status["is_upload_paused"]:
+            time.sleep(PAUSED_ROUND_S)
+        return [] if status["is_upload_paused"] or status["uploaded_bytes"] >= min_bytes else [holder.name]
+
+    driver.wait_until(f"{min_bytes} bytes are uploaded", get_pending)
+    return int(fetch_json(holder, "/v1/status")["uploaded_bytes"])
 
 
 def run_upload_limit(driver: Driver) -> None:
@@ -22,8 +39,7 @@ def run_upload_limit(driver: Driver) -> None:
     uploaded_bytes = 0
     for _ in range(ROUND_COUNT):
         newcomer.start_process([holder])
-        time.sleep(driver.generator.uniform(0.5, 2.5))
-        uploaded_bytes += fetch_json(holder, "/v1/status")["uploaded_bytes"]
+        uploaded_bytes += wait_for_upload(driver, holder, driver.generator.randint(1, MAX_ROUND_BYTES))
         holder.stop_process(driver.generator.choice(["kill", "kill", "kill", "terminate"]))
         newcomer.stop_process()
         wipe_directory(newcomer)
