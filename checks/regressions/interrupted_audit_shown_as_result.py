@@ -59,7 +59,8 @@ def check_interrupted_audit() -> Verdict:
         return Verdict(process.returncode > 0, f"exit_code={process.returncode}")
     report = json.loads(output)
     return Verdict(
-        report["live_slice_count"] <= REMAINING_NODE_COUNT,
+        # The count includes the observer's own slice.
+        report["live_slice_count"] <= REMAINING_NODE_COUNT + 1,
         f"with {REMAINING_NODE_COUNT} holders up, coverage --audit exits 0 with "
         + ", ".join(f"{name}={report[name]!r}" for name in ("live_slice_count", "coverage_margin", "coverage_alarm")),
     )
