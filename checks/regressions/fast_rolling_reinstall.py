@@ -39,6 +39,8 @@ def check_fast_rolling_reinstall() -> Verdict:
             start_nodes([node], [seed.listen_address for seed in nodes], "--slice-id", slice_id)
         nodes[0].load_blocks(chain, chain.heights)
         require_nodes(nodes, 120, ready=True, slice_epoch_count=EPOCH_COUNT, unsaved_epoch_count=EPOCH_COUNT)
+        # The certificates of a large POST reach the other nodes up to 2 s after its bodies.
+        require_nodes(nodes, 30, history_verified=True)
         for has_manifests in (False, True):
             if has_manifests:
                 sign_manifests(chain, archive_path, nodes[0])
