@@ -34,15 +34,17 @@ def run_drain(node: Node, successors: list[Node]) -> int:
 
 
 @use_tmpfs()
-def check_drain_imported_history() -> Verdict:
+def check_drain_imported_history(*, has_raw_imports: bool = False) -> Verdict:
     chain = Chain(block_interval_ms=600_000, epoch_bytes=5 << 20).generate_history(81)
     nodes = [Node(chain.genesis_path) for _ in range(NODE_COUNT)]
     archive_path = chain.write_records(Path("archive.blocks"), chain.heights)
-    disable_raw_imports()
+    if not has_raw_imports:
+        disable_raw_imports()
     import_distinct_slices(nodes, archive_path)
     seed_addresses = start_network(nodes)
+    alarm_names = ["coverage_alarm", "tail_alarm"] if has_raw_imports else ["coverage_alarm"]
     is_reported = IS_CONTROL or (
-        wait_for_nodes(nodes, lambda status: status["coverage_alarm"], ALARM_TIMEOUT_S)
+        wait_for_nodes(nodes, lambda status: any(status[name] for name in alarm_names), ALARM_TIMEOUT_S)
         and count_nodes(nodes, lambda status: status["saved_height"] is not None) == 0
         and run_archive_verify(chain, archive_path, seed_addresses[0]).exit_code == 3
     )
@@ -64,7 +66,8 @@ def check_drain_imported_history() -> Verdict:
     output_path = Path("output.blocks")
     result = Node(chain.genesis_path, seed_addresses).run_rebuild("--output", output_path, timeout_s=30)
     comparison, drained_count = chain.compare_file(output_path), exit_codes.count(0)
-    has_expected_codes = set(exit_codes) == {0 if IS_CONTROL else 3}
+    # A first attempt may succeed once the other nodes hold the history raw.
+    has_expected_codes = set(exit_codes) <= ({0} if IS_CONTROL else {0, 3} if has_raw_imports else {3})
     return Verdict(
         is_reported and has_expected_codes and comparison.is_complete(len(chain.blocks)),
         f"{is_reported=}, {drained_count=}; rebuild: {result}, {comparison}",
