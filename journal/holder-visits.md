@@ -87,7 +87,10 @@ With 210 scripted holders, a third of them lying (`durability/visits.rs`), a pro
 - A failed proof first repeated its tour with a backoff. In `differing_certificates_never_pruned`, 2 of 141 nodes had then pruned after 120 s, on four
   contended cores: variants converge by one exchange for each failure. The node now keeps standing connections from a failure to the next success,
   and all 141 prune. Each downloads 74 MiB, against 59 before the tour (one run each).
-- A proof costs a handshake for each holder, where a small network used to share one full mesh. That matters only to tests with hundreds of nodes on a few cores.
+- A node's first proof first used the tour too. It follows an import or a join, while peers still start and an audit holds visits, and costs a handshake
+  for each holder where the nodes used to share one mesh. In `lower_coded_claim_is_denial` on four cores, 95 of 205 nodes had pruned after 120 s, and
+  `certificates_over_the_cap_are_coded_and_survive_a_40_percent_loss` timed out on 32. The first proof therefore keeps standing connections, and that script
+  passes in 128 s. So only scripted holders test a toured proof that succeeds at once.
 
 ## Not ported
 
@@ -95,6 +98,6 @@ With 210 scripted holders, a third of them lying (`durability/visits.rs`), a pro
 | --- | --- | --- |
 | The certificates of over 64 intervals, after a join or an import | 400 | A tour serves 8 intervals, so 55,000 would take 1.8 million dials. |
 | `verify --archive` | 400 | The same |
-| Proofs of shards after a failed one | 400 | They ask the same peers until their certificates agree. |
+| The first proof of shards, and those after a failed one | 400 | See above. |
 | The rebuild of a missed or damaged epoch | 400 | A peel needs about 125 slices at one time. |
 | A drain without named successors | 128 | Only connected successors count, by design. |

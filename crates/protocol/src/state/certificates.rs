@@ -34,7 +34,7 @@ pub(crate) struct LocalCertificates {
     pub(crate) excess_intervals: RangeSet<u64>,
     /// The intervals with any certificate, raw or coded.
     pub(crate) held_intervals: RangeSet<u64>,
-    pruned_intervals: RangeSet<u64>,
+    pub(crate) pruned_intervals: RangeSet<u64>,
     /// See [`CertificateOutcome::BundlesVerified`](crate::CertificateOutcome::BundlesVerified).
     verified_intervals: RangeSet<u64>,
     pub(crate) total_weight: u64,

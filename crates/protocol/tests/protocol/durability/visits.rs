@@ -165,6 +165,8 @@ fn create_certificate_holder(is_raw: bool) -> Network {
     let mut summary = IntervalSummary { coded_heights: bundle.get_heights(), ..Default::default() };
     if is_raw {
         (summary.raw_heights, summary.excess_bytes) = (bundle.get_heights(), 1 << 20);
+        // The first proof of a node keeps its connections.
+        summary.coded_heights = summary.coded_heights | HeightMask::from_iter([30]);
     }
     network
         .events

@@ -344,6 +344,11 @@ impl Shards {
         true
     }
 
+    fn needs_standing_proof(&self, node: &NodeState) -> bool {
+        self.cursors[Purpose::Prune as usize].has_failed
+            || node.local.certificates.pruned_intervals.is_empty()
+    }
+
     fn prepare_proof(
         &self,
         node: &NodeState,
@@ -351,7 +356,7 @@ impl Shards {
         fetcher: &Fetcher,
         interval: u64,
     ) -> bool {
-        prepare_proof(node, peering, fetcher, interval, !self.cursors[Purpose::Prune as usize].has_failed)
+        prepare_proof(node, peering, fetcher, interval, !self.needs_standing_proof(node))
     }
 
     /// Each purpose may have one fetch in any case.

@@ -24,10 +24,10 @@ impl Shards {
         !self.fetches.is_empty()
     }
 
-    /// Whether the same peers must be asked many times: for many intervals, or until their certificates agree after a
-    /// failed proof.
+    /// Whether the same peers must be asked many times: for many intervals, until their certificates agree after a
+    /// failed proof, or for the first proof after an import or a join, which an audit accompanies.
     pub(in crate::history::certificates) fn has_backlog(&self, node: &NodeState) -> bool {
-        if self.is_pruning && self.cursors[Purpose::Prune as usize].has_failed {
+        if self.is_pruning && self.needs_standing_proof(node) {
             return true;
         }
         let count_intervals =
