@@ -74,3 +74,20 @@ The review's other two findings were real too:
 - **A slow pool asked no holder of 0.2.0,** since any verified droplet kept it alive. Beside such a holder it now ends with the division, whose
   deficit already bounds slow partners to about a minute. Asking those holders within the pool was rejected by argument: any liar could then put unverified
   droplets into every elimination.
+
+## New keys of a mismatching holder
+
+Without a ban, the address of such a holder had no record, and each of its new keys got a request. A joiner of `crowd-manifests-liars` took 71 false droplets from 38
+poisoners. Unproven peers at that IP address now stay out of the epoch's pool. False bytes fell from 18.6 to 11.8 MB, and the download ratio from 1.117 to 1.094 at the median and
+from 1.160 to 1.116 at worst. **The worst joiner still misses 1.1.** One droplet from each poisoner is 3.7% of this history of one epoch, and control messages and framing are 1.8%.
+
+## The end of a division
+
+A division ended after 1 s without a symbol in the last eighth, although the partners' droplets take several seconds. All joiners then queued at the same
+slow holders. After an unrelated change, `crowd` took 61.2 s that way, where ten other seeds took 32 to 46. With a wait of two typical latencies it took 44.2 s, and
+three other seeds did not change. No test has this case, since any change of the random sequence moves it to another seed.
+
+## On processes
+
+`crowd-manifests-liars` with a quarter of each size and uplink ran once at 6c708d48, as 251 processes on four overloaded cores. All 20 joiners pooled, all output was right, and no honest
+node was banned. The slowest took 82 s and downloaded 1.37 times. That time is the CPU's; the holders alone would need 327 s.

@@ -122,7 +122,7 @@ A node holds 1.2% of sealed history, so it fetches what a consumer asks for from
    within 64 requests.
    Until a request times out, it is replaced only while that leaves at most 32 requests, or twice as many as waiting needs.
    A plan omits a holder whose last dial failed, or whose dial has taken 2 s and four typical latencies.
-5. If peeling cannot reach the block, or verifies nothing for 30 s plus the timeout of a droplet, it rebuilds the epoch. If
+5. If peeling cannot reach the block, even with droplets of up to 64 neighbors instead of 16, or verifies nothing for 30 s plus the timeout of a droplet, it rebuilds the epoch. If
    that fails too, the block is unavailable.
 
 Reads and [repair](repair.md#as-built-repair) in one epoch share one plan, and take turns if it exceeds their memory. An
@@ -177,3 +177,23 @@ takes further rounds: the reader had dialed about 90 holders and met 18 lies in 
 
 No schedule of the reader changes the time of a started response. What remains is on the holder, which could pause its other sockets for a read.
 Any client can claim to read, so that needs a bounded share, like the [tiers](serving-tiers.md).
+
+### A tier for reads
+
+That design was then tried, as the switches `rwin` and `rtier=2` of `experiments/stampede-trials.patch`. The same 45 s, one run each:
+
+| Variant | p50, s | Failed of 84 | Quarter size, seeds 8 to 13: p50, s |
+| --- | --- | --- | --- |
+| As built | 17.0 | 14 | 9.0 to 12.4 |
+| Reads ignore the link's window, which holds them to about 32 requests | 19.0 | 14 | 9.6 on seed 8 |
+| Also a tier with half of history's share, whose responses need no slot and keep other history from starting | 13.5 | 7 | 6.0 to 9.0 |
+
+The window looked like the cause in a trace, and was not. The tier gains a fifth, and still misses both targets by far. It is not kept: any liar that claims a
+slice and queues only four requests could take a third of history's share at every holder, where it now has that of one joiner.
+
+### Reads without a plan
+
+`reads_pass_a_stampede` had no margin because of one kind of read, which failed on one of six seeds, also with the tier. No droplet of degree 16 or less reached one of its symbols, so it rebuilt
+the epoch from loaded holders. With 60 honest slices for 256 symbols, that is expected of about one read in a hundred. Waiting 10 s for a plan did not help, since no holder was
+missing. The planner now admits degrees up to 64 once it has found no plan, and that seed's slowest read takes 23.3 s. On eight seeds of the test's 45 s, no read then fails, the p50 is 8.8 to 12.4 s against
+its 15, and the slowest takes 12.7 to 24.7 s against 30. Five of those seeds ran before the change, and none of their reads rebuilt an epoch.

@@ -19,6 +19,9 @@ The decision moved from the TLS handshake to the hello, which has the capability
 it no longer evicts anyone. The first build made 60 nodes with one seed of 8 slots miss their 4 s: a refused node got an empty
 response and waited 4 to 8 s. A node with no peers now retries within 1 s after a connection that short.
 
+On processes, `checks/regressions/inbound_leases.py` sends 90 nodes to a seed with 25 slots. In 20 s the seed evicted 4 admitted peers and refused 113 connections, and
+all nodes got the chain. A crowd of 0.2.0 caused 73 evictions.
+
 ## A network with too few slots
 
 On [500 machines](scale-runs.md#the-stampede-behind-routers), 2,000 joiners sought 400 peers each among 1,500 dialable nodes, which have 320 slots. The retry time of

@@ -80,7 +80,7 @@ their own. While the slots are full, four tiers divide them, and each also gets 
 | Suppliers | First copies of other new bodies and of pieces, up to 32 times the verified bytes that the client has sent on its connection | 64 |
 | History | Droplets, old bodies, metadata and repeated requests | 32 |
 | Relay | The same for other clients | 32 |
-| Spare | Bodies and droplets for a further key at an address, until it has supplied data or its connection is 30 s old. Also those beyond four queued requests, if the client is not syncing and announces that it stores that epoch or body. | 1 |
+| Spare | Bodies and droplets for a further key at an address, until it has supplied data or its connection is 30 s old. Also those beyond four queued requests, if the client is not syncing and announces that it stores that epoch or body; beyond twelve, [the first four too](thin-uplinks.md). | 1 |
 
 One response of the first or third tier may exceed the slots, so new blocks always have one TCP connection's share. The last tier
 gets more than its share only while the uplink is mostly idle, or serves no other.

@@ -68,6 +68,30 @@ limit them while a tenth of the uplinks idle. New bodies for liars take 12% of a
 The guess that the weights cause the tail was mostly wrong: a returning node is barely slower without them. None meets 160 s, and builds differ by 5 s
 from noise, so the square root stays. The largest avoidable row is the poisoners' 7%, twice that of `dunmere`; why was not traced.
 
+With [partners among joiners](#joiners-find-each-other) and the other changes of [thin-uplinks](thin-uplinks.md), the newcomers take 159.6 s instead of
+168.7, and the returning nodes 146 s instead of 134. That meets 160 s by less than the noise. `dunmere` takes 144 s instead of 151, and `returning-small`
+153 instead of 154. The changes were not measured apart on these three.
+
+## Joiners find each other
+
+Only a chance pairing of ordinary requests connected two undialable joiners, which is common among hundreds and rare among a few. An undialable
+joiner now also leaves up to six offers, at one in 16 of its introducers, until they have led to 24 attempts. They count against the same budget as
+a holder's. Six offers at any size took half of the 12 introducers of a test, whose joiner then found 60 holders instead of 76.
+
+## Few holders for each undialable joiner
+
+On machines, the undialable joiners of `scenarios/scale/home-stampede-rehearsal.toml` took over twice as long as the dialable ones. The simulator agrees on the connections: such a joiner has 10
+to 15 proven introduced holders, and a holder has 9 clients, 20 other introduced peers and 25 outbound ones. It does not agree on the time. In a copy with half of the nodes and
+a quarter of each rate, whose limit is 76 s, the uplinks stay 80 to 95% busy, and new bodies take about 40% of what they send.
+
+| A holder offers its uplink | Slowest dialable joiner, s | Slowest undialable one, s | Clients of a holder | Verdict |
+| --- | --- | --- | --- | --- |
+| Until its load is `Serving` | 157 | 168 | 9 | Kept |
+| While a request waits under 5 s | 140 | 156 | 14 to 18 | A follower lost readiness. Clients had displaced a third of the holders' proven peers. |
+| Until history waits or the uplink has a queue, with the changes of [thin-uplinks](thin-uplinks.md): `experiments/offers-until-full.patch` | 150 | 165 | Not recorded | Within the noise |
+
+The gap on machines is therefore open.
+
 ## Results of 0.2.0 on harder stampedes
 
 | `scenarios/simulated/` | Slowest joiner | Limit | Other |
@@ -87,13 +111,17 @@ The target is 1.6 times the limit, and a download of at most 1.1 times what a jo
 | `returning-many` | The same | 132.7 s | 82.1 s | 1.62 | 1.15, 1.19 | 8 | 1,160 |
 | | Also the budget below, and the cheaper serving of f595b2b2 | 130.6 s | 82.7 s | 1.58 | 1.08, **1.14** | 8 | 1,090 |
 | `returning-fastest-die` | That build | 237.3 s | 166.3 s | 1.43 | 1.04, 1.05 | 7 | 710 |
-| `returning-false-requests` | That build, with `experiments/dripping-holders.patch` | 167.7 s | 112.7 s | 1.49 | 1.03, 1.03 | 4 | 470 |
+| `returning-false-requests` | That build, with a trial against [dripping holders](bugs/dripping_holders_rebuild.md#the-last-slow-seeds) | 167.7 s | 112.7 s | 1.49 | 1.03, 1.03 | 4 | 470 |
 
 **Lying addresses.** The dialable joiners of `returning-many` banned 233 keys each, and 15 MB of their 305 were false pieces. Only
 droplets had the [budget for addresses that have lied](rebuild-scheduler.md). It now belongs to the peers, and applies to every
 request that has a reliable source. False bytes fell to 5.1 MB, and the first lies of the 48 addresses
 can account for 3 MB. Control messages take 3.8 MB, and duplicates 3.3. The joiners
-lack only 240 MB, so the worst ones still miss the target. No second design was tried.
+lack only 240 MB, so the worst ones still miss the target.
+
+Those rows are 5 of the median's 8%. The rest is verified bodies above the delivered prefix at the moment of readiness, which the ratio does not count as
+lacked: each block of lag adds 0.75%. A second design fetched new blocks in order after the window, instead of at once. On half of each group, at about 1c03bc4c, it cut
+the duplicates from 3.0 to 2.3 MB. But joiners became ready with a lag of up to 14 instead of 7, and the worst ratio rose from 1.095 to 1.144. It is not kept.
 
 **The peak.** `returning-fastest-die` killed its holders at 30% of the joiners' output. A raw window is fetched from a random offset, so that
 came after the dialable joiners were ready, and the run took 188.8 s against a limit of 122.2. They now die at 50 s. The result of 0.2.0
@@ -130,3 +158,8 @@ which a third lie, took a median of 19 s and at most 61. Four without it took 28
 The book keeps counts of its untried addresses and of the slices that its records claim, and a dial round ranks a sample of about 512
 addresses. An index of due addresses was rejected: it needs an order for each source and each urgency, in every entry. A query, its
 response and a read's search for holders still scan the book. The gain in CPU time was not measured.
+
+## A stampede beside 0.2.0, on processes
+
+`checks/regressions/mixed_releases_stampede.py` has 150 holders of 1 Mbit/s and 16 joiners, every second of each on 0.2.0, and seals an epoch during the join. It has no liars and
+no routers. In one run at 6c708d48 on four loaded cores, this release joined in 53 to 68 s and 0.2.0 in 53 to 65. No holder lost readiness, nobody was banned, and all 166 saved the new epoch.

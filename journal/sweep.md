@@ -63,7 +63,7 @@ a longer history would have a lower ratio.
 ### Results
 
 `sweep --seeds 940000..940060 --max-cost 20 --tick-ms 5 --max-address-count 512`, on ddd2fdb1 with the common budget for lying addresses.
-There was no violation and no timeout. Six seeds are too few for percentiles, but three miss the p90 of 1.8. Their causes are not traced.
+There was no violation and no timeout. Six seeds are too few for percentiles, but three miss the p90 of 1.8. [thin-uplinks](thin-uplinks.md) has their causes.
 
 | Seed | Ratio | Ready, limit | Download | Network |
 | --- | --- | --- | --- | --- |

@@ -1,7 +1,7 @@
 """A stampede and a seal in a network in which every second holder and joiner runs 6f1e2f3.
 
-The holders' uplinks are limited and full, and neither release alone has the slices for a rebuild or for a prune. Every
-joiner must output the chain, no holder may lose readiness or ban a peer, and all must prune the epoch that is sealed
+The holders' uplinks are limited, and neither release alone has the slices for a rebuild or for a prune. Every
+joiner must output the chain, no holder may lose readiness or ban a peer, and all must save the epoch that is sealed
 meanwhile. Requires the binary directory of 6f1e2f3 in CISTERN_RELEASED_BINARIES.
 """
 

@@ -22,11 +22,11 @@
   `holders_under_new_keys_delay_neither_the_solver_nor_the_report_without_limit`,
   `checks/regressions/dripping_holders_rebuild.py`.
 
-## Still slow on some seeds
+## The last slow seeds
 
-On seeds 1 to 80, the test's scenario takes a median of 66 s, and two seeds exceed its 75 s: 79.3 and 82.9. With 12 seeds, about one change
-of the random sequence in four therefore fails the test. In each slow run the last epoch requests nothing for about 8 s, beside idle honest
-peers, until several dripping responses end together. These changes were tried, and none is kept:
+On seeds 1 to 80, the test's scenario took a median of 66 s, and two seeds exceeded its 75 s: 79.3 and 82.9. With 12 seeds, about one change
+of the random sequence in four therefore failed the test. In each slow run the last epoch requested nothing for about 8 s, beside idle honest
+peers, until several dripping responses end together. These changes were tried first:
 
 | Change | Result |
 | --- | --- |
@@ -38,5 +38,17 @@ peers, until several dripping responses end together. These changes were tried, 
 | Also: a cancelled request that has not started takes none of the link's window | That one, seed 130: 81.9 to 70.2 s. Seed 8 is unchanged. |
 | Also: a peel that waits only for late droplets yields to elimination | No effect on seed 8 |
 
-The two before the last are `experiments/dripping-holders.patch`. The remaining guess is that the dripping requests fill the window, so that the link's
-capacity expires to their rate. The link then is not half idle, which stops the probes and multiplies the time after which a request is late.
+A trace of the estimates confirmed the next guess. Dripping requests fill the window, so the link's capacity expires to their rate. The link then is
+not half idle, which stopped the probes, while 29 idle honest peers kept an estimate of 28 s for a droplet of 0.1 s. Each row adds to the one above:
+
+| Change | Seeds over 75 s, of 80 | Worst, s | Cost |
+| --- | --- | --- | --- |
+| None, at 6c708d48 | 3 | 81.0 | |
+| A probe's sample replaces the estimate | 2 | 78.2 | |
+| A probe that is four times as fast as its estimate starts two more | 2 | 78.2 | |
+| Probes also run while the window has room | 0; and 0 of 160 further seeds | 71.0; 74.7 | `thin-peers` takes 0.5 s more on four seeds |
+| There only after a wait of 10 s, and marks of the timer do not accumulate | 0 | 71.2 | Sweep seed 940015 downloads 1.08 instead of 1.05 |
+| There only one probe at a time: **kept** | 0 | 70.1 | 1.06; `thin-peers` as before |
+
+Counting the best idle peer's rate as attainable changed nothing. The run of 74.7 s shows what is left: a plan of full rank waits up to 10 s for dripping
+members, since lateness follows the rate that they set themselves. The test now has 80 seeds.

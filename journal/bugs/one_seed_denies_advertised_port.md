@@ -9,3 +9,9 @@
 - **Cost:** an inbound peer's false claim of success can hide a wrong port, as an outbound peer's can.
 - **Tests:** `advertised_port_that_the_only_outbound_peer_cannot_dial_is_dialable_once_other_peers_dial_it`,
   `checks/regressions/one_seed_denies_advertised_port.py`.
+
+## The draw could repeat the seed
+
+The script later failed in three of four runs. The next dial-back went to a random peer that was not rate-limited, which could be the seed again, and
+the one after it came up to 300 s later. It now goes to the peer that was asked least recently, and eight of eight runs pass. The test is
+`dial_back_goes_to_a_new_peer_before_the_seed_whose_dial_backs_have_failed`.
