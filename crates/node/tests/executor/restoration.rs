@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use cistern_ledger::{BlockPin, ChainParameters, reference, verify_records};
+use cistern_ledger::{BlockPin, ChainParameters, CodingParameters, reference, verify_records};
 use cistern_node::SubmitError;
 use cistern_node::internal::{ImportConfig, ImportInput, check_not_halted, clear_halt, import_blocks};
 use cistern_store::Store;
@@ -151,4 +151,24 @@ fn fork_does_not_replace_a_lost_tip_and_halts_the_node_at_its_height() {
     clear_halt(&harness.store, None).unwrap();
     harness.append_headers(257, chain.encode_headers(257..510)).unwrap();
     assert_eq!(harness.next_height, 510);
+}
+
+#[test]
+fn responses_through_the_reported_anchor_restore_headers_although_epochs_end_between_certificates() {
+    let coding = CodingParameters { epoch_bytes: 8 << 20, ..Default::default() };
+    let mut builder =
+        reference::ChainBuilder::new(&ChainParameters { coding, ..Default::default() }).unwrap();
+    let genesis = builder.get_genesis().clone();
+    let append_block =
+        |height: u64| builder.append_block((height + 1) * 5000, vec![0; 20_000].into(), height == 1599);
+    let mut chain = Chain { genesis, records: (0..1600).map(append_block).collect(), epochs: Vec::new() };
+    let mut harness = start_node(&mut chain, &[]);
+    assert!((257..512).contains(&harness.store.get_epoch(0).unwrap().last_height));
+    damage_headers(&mut harness, &chain);
+    while let Some(anchor_height) = harness.inventory.anchor_height {
+        let heights = harness.next_height..(anchor_height.next_multiple_of(256) + 1).min(1600);
+        harness.append_headers(heights.start, chain.encode_headers(heights.clone())).unwrap();
+        assert!(harness.next_height > heights.start, "the headers of {heights:?} restore nothing");
+    }
+    assert_eq!(harness.next_height, 1600);
 }

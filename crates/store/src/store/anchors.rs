@@ -61,15 +61,17 @@ impl Store {
         heights
     }
 
-    /// Returns the height of the lowest anchor.
+    /// Returns the height of the lowest anchor through which headers can be stored. Stored headers end with a certificate, so
+    /// the end of an epoch counts only from the next checkpoint on.
     pub fn find_anchor_height(&self) -> Option<u64> {
         let heights = self.get_anchored_heights().first()?.clone();
         let (start_height, next_height) = (heights.start, self.get_next_height());
+        let checkpoint_height = start_height.next_multiple_of(CHECKPOINT_INTERVAL);
         let ancestor_height =
             self.hash_links.lock().ancestor_ids.range(start_height..).next().map(|entry| *entry.0);
         (self.iter_declared_blocks().map(|block| block.height).filter(|&height| height >= next_height))
             .chain((start_height < next_height).then(|| heights.end.min(next_height) - 1))
-            .chain(self.find_epoch(start_height).map(|epoch| epoch.last_height))
+            .chain(self.find_epoch(checkpoint_height).map(|epoch| epoch.last_height))
             .chain(ancestor_height)
             .min()
     }
