@@ -57,11 +57,17 @@ impl Executor {
                     );
                 })
             }
-            job => self.context.spawn_task(&self.certificate_worker, move |context| {
-                let outcome = run_store_job(&context.store, job);
-                context.publish_changes();
-                outcome.into_iter().for_each(|outcome| context.report_outcome(Outcome::Certificate(outcome)));
-            }),
+            job => {
+                let is_recovery = matches!(job, CertificateJob::Recover { .. });
+                let worker = if is_recovery { &self.bundle_worker } else { &self.certificate_worker };
+                self.context.spawn_task(worker, move |context| {
+                    let outcome = run_store_job(&context.store, job);
+                    context.publish_changes();
+                    outcome
+                        .into_iter()
+                        .for_each(|outcome| context.report_outcome(Outcome::Certificate(outcome)));
+                })
+            }
         }
     }
 

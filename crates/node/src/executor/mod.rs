@@ -4,7 +4,8 @@
 //! | Worker | Threads | Work |
 //! | --- | --- | --- |
 //! | `chain` | 1 | headers, raw bodies and submitted blocks, in order |
-//! | `certificate` | up to 4 | signature checks and shards |
+//! | `certificate` | up to 4 | checks of the certificates and shards that peers send |
+//! | `bundle` | up to 4 | recoveries of bundles, which take seconds; a peer gets no request while its response waits for a check |
 //! | `proof` | 1 | proofs, each of which may read every handover |
 //! | `decode` | 2 to 4 | the decoders; an epoch stays on one thread |
 //! | `read` | 1 | the symbol cache of historic reads, in order |
@@ -112,6 +113,7 @@ pub struct ExecutorOptions {
 pub struct Executor {
     context: Arc<Context>,
     certificate_worker: Worker,
+    bundle_worker: Worker,
     proof_worker: Worker,
     chain_worker: Worker,
     decode_workers: DecodeWorkers,
@@ -151,6 +153,7 @@ impl Executor {
         Self {
             context,
             certificate_worker: Worker::new("certificate", MAX_DISK_THREAD_COUNT),
+            bundle_worker: Worker::new("bundle", MAX_DISK_THREAD_COUNT),
             proof_worker: Worker::new("proof", 1),
             chain_worker: Worker::new("chain", 1),
             decode_workers: DecodeWorkers::new(),
@@ -254,6 +257,7 @@ impl Executor {
         for worker in [
             &self.proof_worker,
             &self.certificate_worker,
+            &self.bundle_worker,
             &self.chain_worker,
             &self.slice_worker,
             &self.copy_worker,
