@@ -93,7 +93,8 @@ tests in `stale_samples.rs` confirmed it: with holders unseen for 700 s, with ho
 A drain also restarts a running audit. The separate rule for holders of 0.1.0 became one case of this count.
 
 The same review found that a search for certificate shards took the sockets from an audit, which then raised a false alarm under `--max-connections 128`.
-The audit now precedes such searches.
+The audit now precedes such searches where the limit is below their 400 connections. Preceding them always starved the proofs of shards
+after an import, when early audits follow each other.
 
 ## As built: the audit
 

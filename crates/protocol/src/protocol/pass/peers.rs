@@ -1,5 +1,6 @@
 //! Deriving the node's demand for peers from the work of the other components.
 
+use crate::durability::coverage::get_checked_holder_count;
 use crate::protocol::Protocol;
 use crate::protocol::demand::PeerNeed;
 
@@ -28,6 +29,9 @@ impl Protocol {
             let local = &node.local;
             local.iter_partial_raw_epochs().find(|&epoch| local.has_slice(epoch))
         };
+        // An audit takes the holders that it could not dial for lost, so it shares only a search that reaches enough of them.
+        let has_sockets_for_audit =
+            node.config.peering.max_outbound_count >= get_checked_holder_count(&node.config.coding);
         let raw_epoch = self.needs.raw_epochs.iter().find(|&&epoch| !node.local.lacks_only_new_bodies(epoch));
         if let Some(&epoch) = self.needs.coded_epochs.first().or(raw_epoch) {
             // A paused audit would count a replaced holder as one that has left.
@@ -38,14 +42,12 @@ impl Protocol {
                 is_peer_limited: may_replace_peers && self.rebuild.is_peer_limited,
                 is_from_window: self.needs.window.epochs.contains(&epoch),
             }
-        } else if self.coverage.get_epoch(node).is_some() {
-            // An audit takes the holders that it could not dial for lost, so no search may fill its sockets.
-            PeerNeed::Visiting
         } else if let Some(epoch) =
             find_partial_epoch().or_else(|| self.certificates.find_backlog_epoch(node))
+            && (has_sockets_for_audit || self.coverage.get_epoch(node).is_none())
         {
             PeerNeed::Checking { epoch }
-        } else if self.certificates.is_fetching_shards() {
+        } else if self.coverage.get_epoch(node).is_some() || self.certificates.is_fetching_shards() {
             PeerNeed::Visiting
         } else if !self.manifests.join.get_deferred_epochs().is_empty() {
             // The join finds its own holders, and a search for a newer tip would replace them.
