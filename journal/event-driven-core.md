@@ -103,10 +103,33 @@ The target of 12 ms is missed. Whole bodies (`experiments/whole-bodies.patch`) g
 system calls on sockets and files take 39%, the protocol 16% and the cipher 4%. The scrub, with its reads, takes 10%. A piece costs four messages and two
 changes of thread. A full address book was not measured.
 
+### Pieces on the I/O thread
+
+`experiments/measure_follower.py` omits the start, and uses a release build. A block took 158 context switches, 54 of them on the workers that
+verify and serve pieces. The I/O thread now verifies a piece of up to 128 KiB if the chain worker is idle, which keeps the order of outcomes. It serves
+the pieces of partial bodies and of the newest one from memory. Three alternating runs on three loaded Xeon cores, on tmpfs, in CPU ms for each block:
+
+| Network | Before | After | Switches of `chain` and `serve`, before and after |
+| --- | --- | --- | --- |
+| 24 nodes, a block every 0.5 s | 12.8, 12.8, 12.1 | 11.9, 11.8, 10.9 | 28, 29; 6, 23 |
+| 96 nodes, every 2 s | 20.9, 20.4, 23.1 | 17.5, 16.1, 18.6 | 27, 32; 6, 7 |
+| 24 nodes, every 5 s; one run | | 22.5 | |
+
+Among 24 nodes most pieces come from a node that was posted to, and so from its store. By thread, verifying on the I/O thread takes 0.7 to 1.0 ms from
+`chain`, and serving from memory 0.7 ms from `serve` among 96 nodes; the two were not run apart.
+
+**The target of 12 ms is met only at 0.5 s.** At 5 s, the costs that grow with time count ten times as much. The scrub takes 20% of that profile, which is the
+price of finding decay, and the runner's polls of the status are among the 4% of HTTP. Socket calls and `epoll_wait` take 22%, the protocol 8%, and hashing and writing
+the body 9%. 22.5 ms in 5 s is 0.45% of a core.
+
+A full address book was not measured on processes. In the model of `measure_event_time`, peers that keep reporting forged records, 2,200 of them held, raised a block
+from 0.1 to 3.9 ms, mostly for the records' signatures and for sorting.
+
 ## What remains
 
 - [stampede-cpu](stampede-cpu.md) continues with the stampede, and has the design of fewer echoes that worked.
 - In the simulator, six seeds of `poison.toml` took 19.3 to 20.1 s. Its outliers on processes were not examined.
 - Four paths still ingest headers: peers, POST, import and restoration. They share `verify_batch` or its verifier, `link_headers` and
   `append_headers`, and differ in what a conflict or an unlinked header means.
-- `state/timing.rs` derives the intervals of ticks, reviews, announcements and wake-ups. About 210 `Duration` constants remain in the components.
+- `state/timing.rs` derives the intervals of ticks, reviews, announcements and wake-ups. About 220 `Duration` constants remain in the components.
+- About 20 functions take 8 or 9 parameters, since each names the parts of the state that it uses. A struct of those parts would be the shared `Context` again.

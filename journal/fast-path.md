@@ -252,6 +252,44 @@ that holds neither memory nor the one thread that stores blocks.
 The overlap takes 6 MiB, which the memory limit at first did not reserve. It now comes out of a decode budget that keeps 128 MiB, and a smaller node does not overlap.
 A disk error of an overlapped write was also lost if the client then failed, and is now reported.
 
+## Fifth round
+
+`fat-pipe.toml` with 8.1 GB on tmpfs and 32 idle EPYC cores, at 2535594e. libtorrent ran after each rebuild, on the same machine and also on two cores.
+
+| 2 cores | CPU s/GB | GB/s |
+| --- | --- | --- |
+| Cistern, under `perf` | 1.97, 1.48, 1.40 | 1.10, 1.32, 1.34 |
+| libtorrent 2.1.1, unencrypted | 1.78, 1.70, 1.76 | 0.98, 1.06, 1.05 |
+
+That is 0.84 of libtorrent's cost, where the target was half. The last run's profile, in s/GB: hash 0.29, XOR 0.24, cipher 0.15, `recv` 0.13, page faults 0.09, `send` 0.09,
+the copy to the payload 0.09, protocol 0.05, output 0.03, and the rest 0.14. **The five steps of the roofline alone take 0.90 there,** so 0.9 s/GB and 2 GB/s on two cores need
+another processor. The first run also paid 0.42 s/GB for memory that the host had not backed.
+
+XOR runs at the rate at which one core reads memory. In a C loop on a loaded Xeon, cold 257 KiB sources cost 0.100, 0.083 and 0.078 s for each GB read with 1, 2 and 4 at once. The best
+of five prefetch variants, 2 KiB ahead into L2, gave 0.084, 0.079 and 0.079. That is about 1% of a rebuild, so it was not built.
+
+The threads that receive (`io_threads.rs`), switched in one binary, now that epochs are decoded in parallel:
+
+| 8 cores | GB/s | CPU s/GB | Peak, MiB |
+| --- | --- | --- | --- |
+| With three | 2.25, 2.29, 2.31 | 1.93, 1.82, 1.76 | 1,140, 1,432, 1,062 |
+| Without | 1.61, 1.70, 1.60 | 1.47, 1.33, 1.45 | 772, 599, 720 |
+
+They stay: 42% more rate for 26% more CPU time, and only above 800 MB/s. Without them the I/O thread bounds the rate. With them 4.2 of 8 cores are busy, and what
+bounds the rate then was not isolated; 3.2 GB/s is missed.
+
+`experiments/measure_commands.py` with 2 GB of 2 MB blocks on tmpfs, all on three loaded Xeon cores, at d3d2d587:
+
+| Path | GB/s | Median time over the pipe's |
+| --- | --- | --- |
+| The store to a pipe | 1.12, 1.39, 1.17 | |
+| `GET /v1/blocks` | 1.19, 1.22, 1.22 | 0.96 |
+| The library's stream | 1.26, 1.52, 1.35 | 0.86 |
+| A rebuild to a pipe | 0.33, 0.30, 0.36 | |
+| A rebuild to a file | 0.29, 0.44, 0.43 | 0.77 |
+| `import` from a pipe | 0.56, 1.02, 1.07 | |
+| POST, in requests of 32 MiB | 0.30, 0.35, 0.37 | 2.9 |
+
 ## Not tried
 
 - Run to completion, in which each of two threads reads, decrypts and decodes its own droplets. It would save the hand-over

@@ -9,7 +9,7 @@ This entry supersedes [rebuild-scheduler](rebuild-scheduler.md), [rebuild-livene
 
 ## Decision
 
-`docs/architecture.md`, "Fetching". All figures are from `cistern-sim run FILE --tick-ms 5`, one run of each seed, unless they say otherwise.
+`docs/fetching.md`. All figures are from `cistern-sim run FILE --tick-ms 5`, one run of each seed, unless they say otherwise.
 
 | Scenario | Limit, s | 9c8b573, s | This design, s |
 | --- | --- | --- | --- |

@@ -108,7 +108,7 @@ A node holds 1.2% of sealed history, so it fetches what a consumer asks for from
 | The consumer needs | The node | Download |
 | --- | --- | --- |
 | one block, or up to a third of an epoch's blocks and of its bytes | reads only the droplets that those blocks depend on | about twice the blocks' bytes |
-| more of an epoch | [rebuilds](../docs/architecture.md#a-rebuild) the epoch, and the next ones while memory is free | the epoch's bytes |
+| more of an epoch | [rebuilds](../docs/fetching.md#a-rebuild) the epoch, and the next ones while memory is free | the epoch's bytes |
 
 ## As built: a partial read
 

@@ -18,7 +18,7 @@ Trials on 43f87ef located these causes. Each is one simulated run, and each tria
 
 ## Decision
 
-`docs/architecture.md`, "Fetching". Figures are from `cistern-sim run FILE --tick-ms 5`, one run each unless stated. The simulator's links
+`docs/fetching.md`. Figures are from `cistern-sim run FILE --tick-ms 5`, one run each unless stated. The simulator's links
 changed from round-robin to TCP during this work, and then the serving policy changed, so **compare only within a row**. "Short" is
 `many-slow-holders` with 6.5 GB and small live blocks (limit 5.2 s). "Eighth" is `rejoin` with an eighth of its holders and history.
 

@@ -57,3 +57,12 @@ A later run without IFMA gave [the same figures](../docs/performance.md#signatur
 
 `Store::verify_certificates` uses the rayon pool from 16 KiB of certificates on. Splitting each certificate instead would also speed up
 header sync and POST, but would wake the pool at each new block on every node.
+
+## One inversion for a certificate
+
+Each eight signatures had their own field inversion, which was a sixth of the time with IFMA. A certificate now has one. On three loaded Xeon cores,
+alternately, an import went from 0.76, 0.73 and 0.72 CPU ms a certificate to 0.65 three times, and a rebuild from 0.82, 0.79 and 0.80 to 0.71, 0.69 and 0.75.
+A ledger with handovers also keeps its last parsed set. That saved about 0.01 s in 2,560 certificates, which is within the noise.
+
+Without IFMA, signatures take about 6.9 s for the 2,560 certificates of a [rebuild](handover-rebuild.md), or 2.7 ms each, and 87% of that computes points from the
+scalar tables. Bundles take another 0.3 ms. The target of 2 ms needs four lanes of AVX2 or NEON, which were not built.

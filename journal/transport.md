@@ -108,6 +108,17 @@ A side without AES instructions offers ChaCha20 first, and as a server ignores t
 series. The mask leaves AVX2, so a Raspberry Pi gains less; none was measured. Such a node exchanges blocks with release 0.2.0, whichever dials
 (`checks/regressions/cipher_beside_released_nodes.py`).
 
+Five alternating runs at d3d2d587, on three loaded Xeon cores with AVX-512:
+
+| | Receive | Serve |
+| --- | --- | --- |
+| Ours | 0.49 (0.48–0.52) | 0.54 (0.52–0.60) |
+| tokio-rustls | 0.56 (0.53–0.59) | 0.41 (0.38–0.45) |
+| The same with 128 KiB read buffers | 0.62 (0.60–0.67) | 0.36 (0.35–0.39) |
+
+There the gain is 0.07 s/GB, or 5% of a rebuild, which is under the 10% that should keep a layer of our own. It stays for now, because the bounds on socket memory, `SO_RCVLOWAT`
+and the lending of connections are built on it, and the baseline has none of them. No whole rebuild has run on the library's layer.
+
 ## Slow payloads
 
 At 100 Mbit/s from 200 peers a TLS record takes 270 ms, so most of the reads every 50 ms completed none. An expiry now reads only if the record
@@ -130,6 +141,10 @@ once would cut both parts, and was tried later.
 **The goal of 4 is missed.** Fewer senders gained nothing, except a peak of 372 MiB instead of 458. The decoders' kernel time is page clearing, mostly the
 first touch of the peak, which a longer history spreads out. The I/O thread is switched in only twice for each droplet now, and its profile is flat: no
 function of ours has 1% of the samples. Its kernel time includes TCP's transmit path, which on loopback also does some of the senders' work.
+
+On three loaded Xeon cores, 6c708d48 took 3.7 s/GB in one run, and d3d2d587 took 4.5, 4.3 and 4.8 on a busier host. The difference is the decoders' kernel time, 0.35 against 0.8 to 1.2
+s/GB, which clears the 360 to 610 MiB of the peak for only 541 MB of history. In the first run's profile, XOR has 23%, the protocol 12%, `recv` 7%, the hash 7%, page faults 8% and `send` 5%. A droplet
+arrives seconds after its neighbors, so every XOR reads memory.
 
 The development profile had left the XOR scalar, at 54% of all samples. Any earlier figure from such a build overstates the cost by about 7 s/GB.
 
