@@ -118,6 +118,25 @@ exited 0, and no honest node was banned. The host was contended in the first two
 The scenario first killed 180 volunteers beside its 150 liars, which is 73% of the nodes and not 40%. Its one simulation at full size had
 no newcomer ready 30 s later, and was stopped. In the simulator a slice joiner's progress was always 0, so the archive never died there.
 
+## Two failures at 6c708d48
+
+Three of five runs at 6c708d48 and c48d0c06 exited 1. The output of one was kept: ready volunteers had up to 205 MB, against a cap of 33 MB. The new `transfer_ratio` also
+showed volunteers that had moved 1.7 and 3.0 times their slice. The simulator checks no disk, so its runs of the same seeds passed. The first guess, the newcomer's memory with
+four decoders, was wrong: it peaks at 845 MiB.
+
+**The retraction ended the exemption too early for ready volunteers.** Until its own audit, each saw epochs that the archive and the liars offered raw, and that it had not found saved.
+
+| Change | Raw history that 30 simulated volunteers fetched |
+| --- | --- |
+| None | 51 MB |
+| An archive announces the epochs that it has found saved as its [window](raw-window.md) | 18 MB: liars' offers select an epoch, and the window supplies it |
+| **Also, the exemption lasts until the node's own verdict after the retraction** | 0 |
+
+The second change was not measured alone. The first stays for nodes that start after the retraction.
+
+**An outage of 20 s made a volunteer with a provisional id give up.** Its holders fail within seconds, so it announced its partial slice, and the other joiners of its id copied
+that. It now withholds the slice for the 10 minutes that a final id waits. In a simulation with 40 ids and an outage of 60 s, the mean upload until ready fell from 3.2 to 0.36 MB.
+
 ## As built: files
 
 The node never changes the files, and verifies what it reads from them. A restart reads only the last epoch that it had

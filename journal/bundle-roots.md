@@ -56,6 +56,11 @@ one shard of each interval in two runs, and moved at most 1.08 times what they k
 times what they kept at the median, and 1.12 at worst. They verified 0.46% of the certificates, nearly all of them checkpoints, in 1.6 CPU s
 each. History ends on an interval there; up to 255 further certificates of the tail would add 1.6% at that size, and 0.004% at 14 TB.
 
+With release builds, five runs at 6c708d48 and c48d0c06 on 3 and on 32 cores gave a worst ratio of 1.088 to 1.127, and 0.45% verified. **Starved holders miss both bounds.** With the dev
+profile on 3 cores that builds and simulations shared, joins took 57 and 93 s instead of 6, moved up to 2.1 times what they kept, and verified up to 3.7%. The likely cause is that a joiner
+decodes a bundle whenever no holder of its id is reliable. A third such run had no joiner ready after 180 s. In one, two of 200 stored nodes ended 0.3 MB over the cap, with about 2 MB of raw
+blocks for a tail of 0.5 MB. That did not recur, and its cause is unknown.
+
 ## As built: signed roots
 
 A node with a [manifest key](../docs/manifests.md) signs the root of each interval that it has verified and pruned to one shard, or

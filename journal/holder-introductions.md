@@ -52,5 +52,25 @@ joiners took up to 3.0 times the limit of their own id (90th percentile 1.3), an
 With manifest keys and seed 7719, the crowd ended in 53 s against 94 s. Single joiners took up to 3.8 times their limit, and downloaded up to 1.26 slices.
 The routers' scenario with keys and seed 5207 had a median of 38 s, a worst of 110 s and a worst download of 1.064.
 
+### Three changes to the search
+
+With manifest keys at fb7ddf42, 20 of 384 joiners took over 1.5 times the limit of their id, on each of two seeds. Of those 40, 20 were within 1.5 times
+their equal share of the holders that they could reach, which the report now has as `reachable_share_ratio`. 14 had spent their first search, 13 s at the
+median, on a slow id and drawn again. Four found a holder late, and two are unexplained.
+
+A late holder had no grant at the introducers that the joiner asked, since it renews one a second. Or the introducer named another client, and was not asked again.
+Cells are for seeds 7719 and 41; the changes are in `experiments/holder-search.patch`.
+
+| Change | Median, s | Slowest, s | Joiners over 1.5 times their limit | Worst ratio | Reachable undialable holders never found |
+| --- | --- | --- | --- | --- | --- |
+| **None** | 23.1, 22.2 | 47, 95 | 20, 20 | 3.4, 3.1 | 34, 19 |
+| 1. A holder renews eight grants a second | 22.2, 21.5 | 45, 115 | 23, 15 | 2.5, 3.2 | 20, 16 |
+| 2. A joiner asks an introducer again until it names nobody | 22.0, 21.7 | 55, 75 | 25, 20 | 3.6, 2.9 | 29, 24 |
+| 3. A search ends after 100 requests and 6 s | 22.0, 21.6 | 47, 92 | 24, 18 | 2.3, 2.9 | 39, 21 |
+| All three | 22.2, 20.9 | 73, 91 | 23, 15 | 3.3, 2.8 | 16, 15 |
+
+They find more holders and save a second at the median, but leave the tail as it is: another holder for one joiner is a smaller share for the others. The third
+also causes 60% more draws, which cost ids. None was kept.
+
 Not tried: holders that keep a connection to a dialable holder of their id, which could then introduce them all at once. A run with four times the history,
 to show the fixed cost shrink, did not end in 15 minutes on a loaded host.

@@ -25,6 +25,10 @@ The control was first taken once. A joiner fetches the unsealed tail at that tim
 instead of under one, and a node whose id had no holder waited 40 times that: 315 and 444 s in fuzz seeds 99 and 129. Any control is
 only an upper bound, so it is now repeated whenever the lag has doubled, and the shortest counts.
 
+A joiner at 40 KB/s still rebuilt in one run of `slow_link_slice_join_rebuilds.py` on loaded cores. The likely cause is that every control was refused or
+timed out, which left the least allowance: a protocol test then rebuilds after 11 s. The allowance is now at least eight droplets at `--download-limit`. A slow
+link without that option has no such bound.
+
 ## How many draws
 
 Copies add no id, so each further draw costs ids. With *D* draws and a share *h* of ids held, joins reach an unheld id at
@@ -78,6 +82,41 @@ What remains is no error of measurement. The rate itself changes when a search f
 ends, and when an archive stops. In the crowd below, a join lasts 20 s and the search 10 to 25 s, so its first fifth ends before the holders are known.
 For 164 GB, the first fifth is 45 minutes. A joiner whose holders then change by over a quarter still gets a wrong estimate.
 
+### Joins that last minutes
+
+`scenarios/simulated/slice-join-overlap.toml` has joins of 64 to 403 s, so the search ends within the first fifth, and each id has one joiner on
+average. At 6c708d48, 86% of the estimates and 21 of the 32 joins were within 25%. The median error was 3%, and the worst 121%. In the five worst joins, another
+joiner of the id had started or ended, or the node had caught up with the joiners that supplied it.
+
+Other estimators were replayed on the same recorded joins. Cells are the share of estimates within 25%, and the joins whose estimates all were.
+
+| Rate from | Overlapping joins, of 32 | The crowd, of 384 |
+| --- | --- | --- |
+| **The later half** | 86%, 21 | 43%, 43 |
+| The whole join | 81%, 22 | 43%, 51 |
+| The last quarter; the last eighth | 88%, 20; 89%, 20 | 43%, 39; 43%, 27 |
+| The greater of the later half and the last eighth | 88%, 20 | 45%, 41 |
+| The sum over the connected holders, each since it connected | 86%, 21 | 42%, 43 |
+| The later half, raised at the predicted end of each connected joiner of the id | 85%, 21 | 44%, 41 |
+| The fetch engine's speeds | 73%, 9 | 42%, 38 |
+
+None is better, and none can meet the bound. Take two joins that are equal until a second joiner halves the rate of one. An estimate is within 25% of both
+remaining times only if they differ by less than 1.25 / 0.75 = 1.67. Holders that served their earliest joiner first would remove that case. This was
+not built: half of the later joiners cannot reach the earlier one and would starve, and a liar could be the earliest.
+
+### The first estimate
+
+The error that an operator did see was outside the judged range. The plan was logged with the first estimate, whose rate was that of a few manifests or
+hashes. In a run of `scenarios/archive.toml` at a quarter of its bytes, 138 of 300 volunteers logged hours or days for a join of two minutes.
+
+| An estimate needs | Error of the first one among 30 simulated volunteers, p50 and worst |
+| --- | --- |
+| Any verified byte | 21, 2,492 |
+| A droplet of the current id, and a window of 1 s | 0.21, 463 |
+| **Also half a droplet within the window** | 0.20, 0.60 |
+
+A plan without an estimate then waited up to a minute for its log line, so it is now logged at once, and again with its first estimate.
+
 ## The order of epochs
 
 Each joiner permuted its 16 open epochs, so that the joiners of one id could serve each other. A holder that served only epoch 0 was then
@@ -99,14 +138,14 @@ single estimates were off by 41% and 100%, so the bound of 25% does not hold for
 
 ## As built: the plan
 
-After the headers, the node logs one line, and another whenever the reason changes:
+After the headers, the node logs one line, and another once it has a rate, and whenever the reason changes:
 
 ```text
 plan: copy one slice, because history has manifests, and a peer offers this slice id; download 164.9 GB, keep 164.9 GB; 3.7 h left at 12.4 MB/s; free disk space 480.2 GB
 ```
 
 `cistern node --dry-run` syncs the headers into the data directory, prints that line and exits. Its rate is that of the headers and
-manifests, and the real join draws its own id. `cistern status`, the status page and `join_plan` in `/v1/status` show the current
+manifests, and the real join draws its own id, as the line says. `cistern status`, the status page and `join_plan` in `/v1/status` show the current
 plan. Time left is the remaining download over the rate of the later half of the join, at most 30 minutes. It is too long while other joiners still share the holders.
 
 The sizes include certificates, at the size of those of the newest complete interval.
