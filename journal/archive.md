@@ -135,7 +135,9 @@ four decoders, was wrong: it peaks at 845 MiB.
 The second change was not measured alone. The first stays for nodes that start after the retraction.
 
 **An outage of 20 s made a volunteer with a provisional id give up.** Its holders fail within seconds, so it announced its partial slice, and the other joiners of its id copied
-that. It now withholds the slice for the 10 minutes that a final id waits. In a simulation with 40 ids and an outage of 60 s, the mean upload until ready fell from 3.2 to 0.36 MB.
+that. The first fix only withheld the slice for 10 minutes. In a simulation with 40 ids and an outage of 60 s, the mean upload until ready fell from 3.2 to 0.36 MB.
+At full size, some of those volunteers then downloaded 7 to 8 slices, the size of the audit that follows a failure. A provisional id now waits 10 minutes for the archive, as a final
+one does, which removes both. A joiner whose archive has stopped for good, and whose id has no holder, loses that time once.
 
 ## As built: files
 

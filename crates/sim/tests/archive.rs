@@ -104,7 +104,7 @@ fn volunteers_fetch_no_raw_history_from_an_archive_that_has_found_it_saved() {
 }
 
 #[test]
-fn volunteer_with_a_provisional_id_uploads_no_droplet_during_a_short_outage() {
+fn volunteer_with_a_provisional_id_neither_serves_nor_audits_during_a_short_outage() {
     let report = run_scenario(|scenario| {
         scenario.ledger.slice_count = Some(40);
         scenario.groups[1].downlink_mbit = Some(serde_json::from_str("10").unwrap());
@@ -113,4 +113,5 @@ fn volunteer_with_a_provisional_id_uploads_no_droplet_during_a_short_outage() {
     });
     let counters = &report.profiles["volunteer"].counters;
     assert!(counters[Counter::UploadedBytes] < 0.02 * counters[Counter::DownloadedBytes], "{report}");
+    assert_volunteers_copied(&report);
 }

@@ -44,9 +44,7 @@ const LIMITED_DISCOVERY_TIME: Duration = Duration::from_secs(10);
 const DISCARD_BYTES_PER_S: u64 = 12_500_000;
 /// The share of the slice that a node copies from a slow id before its search for faster holders has ended.
 const MAX_DISCARDED_SHARE: f64 = 0.02;
-/// An archive serves its clients in turns, so its offers count for this much longer.
-const ARCHIVE_GRACE_TIME: Duration = Duration::from_secs(120);
-/// Before it rebuilds archived epochs, a node waits this long for the archive, and then as long as that would take.
+/// A node waits this long for an archive before it audits its epochs, and before a rebuild also as long as that would take.
 pub(crate) const ARCHIVE_OUTAGE_TIME: Duration = Duration::from_mins(10);
 /// The delay after an audit that has not found history saved. It doubles up to the periodic audits' interval.
 const MIN_AUDIT_DELAY: Duration = Duration::from_secs(60);
@@ -110,13 +108,9 @@ impl SliceJoin {
         node.local.get_inventory().statements.can_attest() && self.deferred_epochs.contains(&epoch)
     }
 
-    /// Whether the node still copies epochs that an archive supplies, and has not given up on it. The holders of a
-    /// provisional id fail within seconds, which a restart of the archive exceeds.
+    /// Whether the node still copies epochs that an archive supplies, and has not given up on it.
     pub(super) fn is_copying_archive(&self, node: &NodeState) -> bool {
-        let has_given_up = (self.attempt.as_ref()).is_some_and(|attempt| {
-            attempt.has_failed && node.get_time() >= attempt.watch.on_time_at + ARCHIVE_OUTAGE_TIME
-        });
-        !has_given_up && !find_archived_epochs(node, &self.deferred_epochs).is_empty()
+        !self.has_failed() && !find_archived_epochs(node, &self.deferred_epochs).is_empty()
     }
 
     /// Whether the copy has nothing to fetch, and no awaited manifest has arrived lately.
@@ -339,11 +333,9 @@ impl SliceJoin {
         }
         let archived_epochs = find_archived_epochs(node, needed);
         let mut grace_time = Duration::from_secs(discarded_bytes / DISCARD_BYTES_PER_S);
-        if !archived_epochs.is_empty() && !can_redraw {
-            let rebuild_s = local.count_body_bytes(&archived_epochs) / DISCARD_BYTES_PER_S;
-            grace_time += ARCHIVE_OUTAGE_TIME + Duration::from_secs(rebuild_s);
-        } else if !(&archived_epochs & &offered).is_empty() {
-            grace_time += ARCHIVE_GRACE_TIME;
+        if !archived_epochs.is_empty() {
+            let rebuilt_bytes = if can_redraw { 0 } else { local.count_body_bytes(&archived_epochs) };
+            grace_time += ARCHIVE_OUTAGE_TIME + Duration::from_secs(rebuilt_bytes / DISCARD_BYTES_PER_S);
         }
         attempt.review(
             node,
