@@ -88,9 +88,11 @@ With 210 scripted holders, a third of them lying (`durability/visits.rs`), a pro
   contended cores: variants converge by one exchange for each failure. The node now keeps standing connections from a failure to the next success,
   and all 141 prune. Each downloads 74 MiB, against 59 before the tour (one run each).
 - A node's first proof first used the tour too. It follows an import or a join, while peers still start and an audit holds visits, and costs a handshake
-  for each holder where the nodes used to share one mesh. In `lower_coded_claim_is_denial` on four cores, 95 of 205 nodes had pruned after 120 s, and
-  `certificates_over_the_cap_are_coded_and_survive_a_40_percent_loss` timed out on 32. The first proof therefore keeps standing connections, and that script
+  for each holder where the nodes used to share one mesh. In `lower_coded_claim_is_denial` on four cores, 95 of 205 nodes had pruned after 120 s.
+  The first proof therefore keeps standing connections, and that script
   passes in 128 s. So only scripted holders test a toured proof that succeeds at once.
+- `certificates_over_the_cap_are_coded_and_survive_a_40_percent_loss` still timed out in two of three runs. The cause was the [precedence of audits](audit.md#holders-that-leave-during-an-audit);
+  without it, four of four pass in 49 to 56 s. That precedence may also have caused the failure above, so the toured first proof is worth another trial.
 
 ## Not ported
 
