@@ -139,6 +139,10 @@ that. The first fix only withheld the slice for 10 minutes. In a simulation with
 At full size, some of those volunteers then downloaded 7 to 8 slices, the size of the audit that follows a failure. A provisional id now waits 10 minutes for the archive, as a final
 one does, which removes both. A joiner whose archive has stopped for good, and whose id has no holder, loses that time once.
 
+Three runs of 95e28305, with only the first fix, passed every check. Their worst downloads were 1.150, 7.98 and 1.157 slices, and the report's `transfer_ratio` 1.92, 7.90 and 2.04.
+That ratio is from the first status that says ready. A poll of 244 volunteers in the third run (`experiments/poll_volunteers.py`) found at most 1.09 in the last status before it. Within
+the 0.1 to 0.3 s between the two, a volunteer announces its complete slice, and a joiner of the same id copies all of it over loopback.
+
 ## As built: files
 
 The node never changes the files, and verifies what it reads from them. A restart reads only the last epoch that it had
