@@ -1,7 +1,7 @@
 # Runs on several machines
 
-Method, hardware and current figures are in `docs/scale.md`. Every number here is from a single run. All runs
-together used 794 core-hours.
+Method, hardware and current figures are in `docs/scale.md`. Every number here is from a single run. The runs
+of 0.1.0 used 794 core-hours, and those of 0.3.0 847.
 
 ## The runner
 
@@ -159,7 +159,7 @@ A simulation of all 8,000 nodes reached 166 virtual seconds in 33 minutes on 6 t
 
 The stampede's "limit" below is not a true bound ([limit](limit.md)): the median joiner beat it.
 
-The scenarios and merged reports are in `scenarios/scale/`. Each figure is from one run. Only the stampede's rehearsal has violations;
+The scenarios are in `scenarios/scale/`, and the merged reports were there until commit 6c708d48. Each figure is from one run. Only the stampede's rehearsal has violations;
 the sections above have their fix, which the runs on 1,000 machines include.
 
 The machines are AMD EPYC virtual machines with 1 core and 4 GiB. Their traffic passes through user-space tunnels with
@@ -238,6 +238,20 @@ that a joiner serves fills its uplink and delays its own requests. On the machin
 5 Mbit/s cap, so those runs do not show this. The table is for the build of the stampede on machines; with the later
 changes to the probes, 1 Mbit/s gives 221 s.
 
+## A rejoin before release 0.2.0
+
+`scenarios/scale/rejoin.toml` on [241 machines](../docs/scale.md) with BBR at MTU 1500, whose links are tunnels with 55 ms buffers. Eight newcomers
+and eight returning nodes join 200 holders of 7 to 30 Mbit/s, under 2 MB live blocks and a seal. Processors differ between machines.
+
+| Slowest of | Commit | Runs | Ready, s | `download_ratio` |
+| --- | --- | --- | --- | --- |
+| Newcomers | 8f139df | 1 | 109 | 1.05 |
+| Returning nodes | 064f936 | 3 | 80 (79–82) | 1.15 |
+
+The simulator's limit for that network is 65 s. The uplinks are full, and new blocks take about 40% of them. Holders retransmit a
+fifth of their uplink's rate, so the household's other flows lose packets too: their median delay grows by 45 ms, but at 7 Mbit/s over
+one TCP handshake in ten needs a retry.
+
 ## Release 0.3.0
 
 ### Questions that one machine cannot answer
@@ -276,6 +290,34 @@ bottleneck and its cores were full: the median holder's machine went from 57% to
 
 The question for the second run: with refusals limited, and undialable joiners introduced to each other, do all joiners become ready, and at what ratio? It takes
 3 cores a machine to stay under 80%.
+
+All did, at 95e28305; `docs/scale.md` has the figures. Machines 0 to 16 and 282 to 289 lost power 127 s into the run, for good. The guess on cores was wrong: the median honest machine still reached 83%, with
+a fifth of that stolen by its host, and the liars' were full, since each ban restarts a poisoner.
+
+- A sampled machine's joiners dialed 12 to 16 times a second, not 45. That gain was not isolated from the other changes between the builds, and the first run has no end to compare with.
+- On one sampled machine, 13 of 15 holders' uplinks were at least 80% used 180 s into the join. So little is idle, and the bytes go elsewhere: a joiner had uploaded 480 MB, its whole uplink, after 410 s.
+- Slots are still divided by arrival. Late undialable joiners had 70 to 105 peers and received 83 to 154 MB in 165 s, while dialable ones had 390 and were almost done. By then the seal had turned the
+  tail that the late ones lacked into a third epoch.
+- 167 of the 500 dialable joiners passed the storage cap, by 81 MB at the median and 205 MB at most, and no undialable one did. Their logs were not kept. The sizes fit one saved epoch that was stored raw. The guess is the
+  rule for [partitions](bugs/partition_fetches_saved_history.md): these nodes finished while no holder had a free slot, so they saw too few slices to call the epoch saved.
+
+There was no third run. A fair division of slots, or releasing a holder whose 12 droplets are used, is the next design to try.
+
+### The long haul
+
+The machines are in three sites, 40, 90 and 120 ms apart. The newcomer started once all holders were up, and the lost machines were destroyed 10 s before the second one started.
+
+`download_ratio` rose from 1.009 and 1.015 at 9c8b573 to 1.096 and 1.071, evenly over the run, and the time is that surplus. The cause was not found.
+
+| Trial | Downloaded over verified bytes |
+| --- | --- |
+| 8d5486ef, for 15 s | 1.067 |
+| With `experiments/unclamped-segments.patch`, the same | 1.065, so the receive buffers are not the cause |
+| The simulator on 8 GB, which loses no packet | 1.008 |
+| After the loss, 8d5486ef in its first 35 s | 1.13 |
+| The same with a newcomer of 6f1e2f3 | It stopped at 0.9 GB for the 20 s of the trial, so the round in which this began is unknown. |
+
+The newcomer had queued 7.3 million packets out of order. The guess is that droplets are replaced while TCP recovers, and then arrive.
 
 ### The rehearsal against 9c8b573
 
