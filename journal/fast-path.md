@@ -290,6 +290,9 @@ bounds the rate then was not isolated; 3.2 GB/s is missed.
 | `import` from a pipe | 0.56, 1.02, 1.07 | |
 | POST, in requests of 32 MiB | 0.30, 0.35, 0.37 | 2.9 |
 
+A profile of those POSTs at e62723f2, on overloaded cores, has 28% in writes to the page cache, 19% in reads from it, 14% in the hash and 13% in `recv`. Each byte is written twice, to the
+spool and to the store, and read back for its verification and for the slice. The encoding of slices is 19% of the total, which the pipe out of the store does not do.
+
 ## Not tried
 
 - Run to completion, in which each of two threads reads, decrypts and decodes its own droplets. It would save the hand-over
