@@ -5,12 +5,16 @@ operator's tasks on 330 processes with a third lying, and these passages were th
 
 ## What the run found
 
-On `scenarios/local.toml`, with release binaries:
+On `scenarios/local.toml`, with release binaries of c48d0c06:
 
-- **Half of the default joins rebuilt history** (8 of 13), since their three random ids had no honest holder. The manual had promised a copy.
+- **8 of 13 default joins rebuilt history**, since their three random ids had no honest holder. The manual had promised a copy.
 - **The verdicts can disagree.** With 70 honest nodes paused, about 157 honest and 55 stalling holders remain. Both `verify` commands
   exit 0, and audits say "at risk" with 170 live slices. The threshold of `verify` is exact if the stalling holders count: 202 holders
   pass and 199 fail. With 100 paused, `verify --network` exits 3. A first guess, that `verify` counted paused nodes, was wrong.
+- **A failed `verify` understates its count.** It printed "156 passed a challenge" for 199 holders, of which two more gave "safe" in 3 s.
+  The cause was not investigated.
+- **A `storage` node with an id that nobody holds** rebuilt epochs 0 and 1, reported ready, and had not fetched epoch 2, the newest, after
+  6 minutes. Its plan read "1.9 h left at 57 B/s". It may wait for another holder; the cause was not investigated.
 - **A `get` without a node misses the target of 4 times its bytes**; [reading.md](../docs/reading.md#from-a-running-node) has the ratios.
   The 2 MB figures are from that scenario with `block_bytes = "2 MB"`, `epoch_bytes = "256 MiB"` and `history_bytes = "540 MB"`.
 - **One data directory from an earlier `up` halts the network.** The validators' keys are the same and the live blocks differ, so its
