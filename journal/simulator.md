@@ -85,6 +85,29 @@ uplinks were 60, 41, 27 and 13% used by quartile of rate, so slow servers refuse
 A profile of `stampede-quarter.toml` (140 CPU s) was flat: no function took over 7%. Inventories are now compared only
 after a change, and `mimalloc` was tried and dropped; the host's load hid any gain from either.
 
+## 12,600 nodes behind routers
+
+[The figures](../docs/simulator.md#large-networks) took 2,100 and 7,800 CPU s, and 8.5 and 25 GB. The guess from the run above was 25 GB for 40,000 nodes, but
+a node now takes 2 MB. Profiles of the start and of 17 sweep seeds were flat, with no function over 9%, so the simulator was not optimized.
+
+Dials grew with the network. `seal-connections.toml`, which has no liar and no joiner, was scaled to isolate the seal, at 6c708d48:
+
+| Nodes; dialable | Dials of an undialable node | Of a dialable one | Most sockets of any node |
+| --- | --- | --- | --- |
+| 1,600; 400 | 251 | 297 | 230 |
+| 4,000; 1,000 | 256 | 288 | 482 |
+| 12,000; 3,000 | 360 | 385 | 566 |
+
+So the seal causes the growth, and only once dialable nodes outnumber the 1,024 ids, below which the scenario gives each its own. Random ids need
+265 holders instead of 200, which would explain a factor of 1.33 of the 1.41. No larger run confirms that the growth ends. The socket peaks look like the
+[rebuild after a late body](holder-visits.md#results), which dff1d598 fixed later; they were not traced, and these sizes did not run again.
+
+Nodes that lack only the unsealed 250 MB take over four times their limit. They receive 7 MB/s of raw bodies on a 25 MB/s link, and after the
+seal fetch 247 MB of droplets. **Not fixed.**
+
+For 77 TB, `long-chain` ran once with `HEADER_COUNT` at 38,500,000 and a longer timeout: a reader synced in 27 CPU s and 84 MiB, and the full node served
+1.7 s after its start. Its 119 MiB exceed the least `--memory-limit`; the run had the default limit.
+
 ## Bugs found
 
 | Finding | Cause | Fix |
@@ -105,9 +128,10 @@ The manual keeps only figures of the current code. These were not measured again
 
 | Figure | Method | Why not |
 | --- | --- | --- |
-| `greedy-third`: 38.6 to 46.3 s by the kind of greedy request, downloading 1.01 to 1.09 times | `--tick-ms 5` at 8f139df | Only the committed scenario ran again, in 43.6 s. |
+| `greedy-third`: 38.6 to 46.3 s by the kind of greedy request, downloading 1.01 to 1.09 times | `--tick-ms 5` at 8f139df | Only the committed scenario ran again: 43.6 s at 6c708d48, and **53.9 s** at e62723f2. That loss is not traced. |
 | With 6f1e2f3: `returning` 490 s, `returning-small` 257, `returning-undialable` 313, `returning-many` 314, `dunmere-undialable-joiners` 246 | `--tick-ms 5 --max-address-count 512` | They are the earlier release's, and deterministic. |
-| `dunmere`: 136 s with a limit of 103, and a lag of 9 | The same, on a development build between 00a09d33 and c1b35e7d | It takes 151 s at 6c708d48. The cause of that loss is not traced. |
+| `dunmere`: 136 s with a limit of 103, and a lag of 9 | The same, on a development build between 00a09d33 and c1b35e7d | It took 151 s at 6c708d48, for a cause that is not traced. |
+| A slice join's `download_ratio` of 1.042 | `slice-join.toml` at 9c8b573, one run | It needs 2,420 processes, and the host was busy. |
 | 7 million headers: a full node syncs in 5.8 (5.5–6.6) s, and idles in 21 MiB | `long-chain` at 9c8b573 | A full newcomer now exits without 174 GB of free disk space, so the experiment's newcomers are readers. |
 
 The components looked slower than at 9c8b573 on an idle Zen 3 (decoding 2.73 GB/s, serving 0.88 CPU s/GB, import 3.84 GB/s). 6f1e2f3 ran

@@ -83,3 +83,79 @@ Skipped, with their costs: 940000 (114), 940001 (136), 940002 (363), 940003 (148
 
 At 8f139df, 27 of the seeds 930000 to 930035 ended within 14 minutes on two cores, with a p50 of 1.8, a p90 of 3.5 and one timeout. The limit of
 930018 and 930024 assumes [perfect sharing among joiners](bugs/weakened_tests.md).
+
+### All sixty seeds
+
+Each seed ran once at 95e28305 with `run --tick-ms 5 --max-address-count 512`, twenty at a time on 32 cores, for at most 560 s: ten CPU hours. No run had a violation.
+The median meets its target of 1.3 only without the eight unfinished seeds; p90 misses 1.8, and 940036 times out. Seeds 940015, 940040 and 940044 are no longer
+untuned: [trials](thin-uplinks.md) ran on them. Release 6f1e2f3 had 60 s for each of the eleven cheapest, and finished four.
+
+Unfinished, with the virtual seconds reached: 940002 (266), 940020 (182), 940033 (371), 940038 (175), 940042 (220), 940046 (225), 940057 (200), 940059 (288).
+
+A limit counts the true bytes that liars did send, so it differs between commits: 940044 went from 185 to 98 s, and its limit from 57 to 39 s.
+
+| Seed | Ratio | Ready, limit, s | Download | Lag | Ratio at 6c708d48 | At 6f1e2f3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 940035 | 10.23 | 308, 30 | 1.03 | 5 |  |  |
+| 940036 | 5.00, timeout | 313, 63 | 1.03 | 26 | 5.00 |  |
+| 940029 | 2.83 | 170, 60 | 1.04 | 5 |  |  |
+| 940000 | 2.81 | 243, 87 | 1.04 | 17 |  |  |
+| 940015 | 2.78 | 202, 73 | 1.06 | 23 | 2.50 |  |
+| 940040 | 2.74 | 36, 13 | 1.05 | 9 | 2.78 | 3.73 |
+| 940054 | 2.62 | 141, 54 | 1.03 | 2 | 2.82 | 3.49 |
+| 940044 | 2.49 | 98, 39 | 1.10 | 13 | 3.26 |  |
+| 940045 | 2.34 | 298, 127 | 1.03 | 11 |  |  |
+| 940012 | 2.20 | 40, 18 | 1.04 | 2 |  |  |
+| 940018 | 2.18 | 131, 60 | 1.07 | 5 |  |  |
+| 940019 | 2.01 | 133, 66 | 1.02 | 11 | 1.77 |  |
+| 940026 | 1.90 | 17, 9 | 1.01 | 1 |  |  |
+| 940047 | 1.88 | 105, 56 | 1.05 | 25 |  |  |
+| 940001 | 1.85 | 198, 107 | 1.06 | 25 |  |  |
+| 940025 | 1.68 | 90, 54 | 1.09 | 10 | 2.20 |  |
+| 940003 | 1.50 | 142, 95 | 1.23 | 2 |  |  |
+| 940056 | 1.41 | 111, 78 | 1.06 | 21 | 1.35 |  |
+| 940041 | 1.38 | 79, 57 | 1.03 | 12 |  |  |
+| 940013 | 1.37 | 154, 112 | 1.05 | 3 |  |  |
+| 940037 | 1.35 | 195, 145 | 1.04 | 2 |  |  |
+| 940024 | 1.35 | 205, 152 | 1.14 | 3 | 1.36 |  |
+| 940007 | 1.31 | 85, 65 | 1.03 | 20 |  |  |
+| 940031 | 1.31 | 173, 132 | 1.02 | 32 | 1.32 |  |
+| 940039 | 1.30 | 162, 125 | 1.08 | 6 |  |  |
+| 940008 | 1.29 | 201, 156 | 1.07 | 32 | 1.28 |  |
+| 940050 | 1.29 | 76, 59 | 1.06 | 2 |  |  |
+| 940048 | 1.28 | 80, 62 | 1.03 | 19 |  |  |
+| 940052 | 1.27 | 79, 62 | 1.06 | 6 |  |  |
+| 940017 | 1.26 | 85, 67 | 1.10 | 3 |  |  |
+| 940021 | 1.24 | 80, 64 | 1.02 | 2 |  |  |
+| 940023 | 1.24 | 51, 41 | 1.06 | 4 |  |  |
+| 940014 | 1.23 | 83, 68 | 1.02 | 3 | 1.24 |  |
+| 940034 | 1.22 | 268, 219 | 1.07 | 4 | 1.20 |  |
+| 940051 | 1.20 | 249, 208 | 1.04 | 18 |  |  |
+| 940058 | 1.20 | 110, 92 | 1.05 | 7 |  |  |
+| 940006 | 1.17 | 102, 87 | 1.04 | 9 |  |  |
+| 940027 | 1.16 | 84, 73 | 1.04 | 19 |  |  |
+| 940032 | 1.16 | 97, 84 | 1.12 | 3 |  |  |
+| 940009 | 1.16 | 72, 62 | 1.07 | 2 |  |  |
+| 940055 | 1.15 | 69, 60 | 1.06 | 1 |  |  |
+| 940022 | 1.15 | 451, 394 | 1.04 | 1 |  |  |
+| 940030 | 1.15 | 94, 82 | 1.06 | 0 | 1.15 |  |
+| 940049 | 1.15 | 79, 68 | 1.02 | 2 | 1.17 | 1.21 |
+| 940011 | 1.13 | 72, 64 | 1.03 | 7 | 1.11 | 1.11 |
+| 940010 | 1.12 | 72, 64 | 1.04 | 2 |  |  |
+| 940004 | 1.10 | 49, 45 | 1.03 | 2 |  |  |
+| 940016 | 1.10 | 67, 61 | 1.05 | 2 |  |  |
+| 940005 | 1.07 | 65, 61 | 1.02 | 1 |  |  |
+| 940028 | 1.05 | 64, 61 | 1.01 | 4 |  |  |
+| 940053 | 1.05 | 67, 64 | 1.02 | 2 |  |  |
+| 940043 | 1.04 | 63, 60 | 1.02 | 2 |  |  |
+
+Where the time went at 6c708d48, as shares of the honest uplinks:
+
+| Seed | Pattern |
+| --- | --- |
+| 940015 | Fast holders send their slices early, and the rate falls from 17 to 3 MB/s. New bodies take 50%, and droplets 21%. |
+| 940044, 940025 | Greedy liars take 26 and 34%, and the joiners 13 and 19%. |
+| 940040, 940036 | The limit assumes that fast joiners share everything. Their uplinks are about 80% idle. |
+| 940054 | With 384 MiB, the downlink is 35% used, and outstanding requests swing between 26 and 240. |
+
+940035, the worst, has 22 joiners of 4 Gbit/s on holders of 0.7 Mbit/s. It was not traced.
