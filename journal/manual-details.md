@@ -7,7 +7,7 @@ operator's tasks on 330 processes with a third lying, and these passages were th
 
 On `scenarios/local.toml`, with release binaries of c48d0c06:
 
-- **8 of 13 default joins rebuilt history**, since their three random ids had no honest holder. The manual had promised a copy.
+- **8 of 13 default joins rebuilt history**, since their three random ids had no honest holder. The manual had promised a copy. At e62723f2, 0 of 6 did.
 - **The verdicts can disagree.** With 70 honest nodes paused, about 157 honest and 55 stalling holders remain. Both `verify` commands
   exit 0, and audits say "at risk" with 170 live slices. The threshold of `verify` is exact if the stalling holders count: 202 holders
   pass and 199 fail. With 100 paused, `verify --network` exits 3. A first guess, that `verify` counted paused nodes, was wrong.
@@ -20,6 +20,15 @@ On `scenarios/local.toml`, with release binaries of c48d0c06:
 - **One data directory from an earlier `up` halts the network.** The validators' keys are the same and the live blocks differ, so its
   headers are a certified fork.
 - **The rehearsal's eight volunteers cannot audit their history**, so a drain there needs a successor with the same slice id.
+
+The run was repeated at e62723f2, with the same disagreement of the verdicts and the same `storage` node. Also:
+
+- At c48d0c06, a `get` without a node took 4.0 to 7.1 times a 2 MB block, and up to 35 times an 80 KB one. The range that took 24 times
+  at e62723f2 was read from a full node seconds before it finished an audit, whose bytes probably count in it.
+- The status page colors epochs with 138 live slices as "thin margin", although they are below its dashed line and the verdict is "At risk".
+- At 95e28305, on an overloaded machine, with 53 epochs of 16 MiB that exceed the storage cap, `verify --network` audited each epoch from 0
+  (20 to 30 s each), although it proved epochs 40 to 49 by their manifests. With 24 epochs of 32 MiB at e62723f2, it used manifests
+  for all. The first case was not repeated, and its cause is unknown.
 
 ## Output files
 
