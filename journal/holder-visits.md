@@ -94,6 +94,17 @@ With 210 scripted holders, a third of them lying (`durability/visits.rs`), a pro
 - `certificates_over_the_cap_are_coded_and_survive_a_40_percent_loss` still timed out in two of three runs. The cause was the [precedence of audits](audit.md#holders-that-leave-during-an-audit);
   without it, four of four pass in 49 to 56 s. That precedence may also have caused the failure above, so the toured first proof is worth another trial.
 
+## Silent witnesses
+
+With standing connections, a node replaced the witnesses that did not answer, and they left the total. A review by a model found it, and a test confirmed it: with 112 holders among 240 witnesses, the node
+replaced its raw certificates by a shard within 14 s.
+
+| Option | Result |
+| --- | --- |
+| Replace no silent peer during a proof | The test passed by luck. Silent connections also close for other reasons, and 98 of 219 were left. |
+| Count a witness that closed with an unanswered request, for 10 minutes and across retries | Chosen: `replaced_witnesses_stay_in_the_total_of_a_first_proof_and_its_retries`. |
+| The same without an expiry | Not built. Nodes that have left would keep a long backlog from ever being pruned. |
+
 ## Not ported
 
 | Work | Outbound target | Why |

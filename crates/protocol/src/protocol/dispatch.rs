@@ -138,6 +138,7 @@ impl Protocol {
                 }
                 PeerChange::Left(connection) => {
                     forks::handle_left(node, peering, fetcher, actions, connection);
+                    self.certificates.handle_left(node, peering, fetcher, connection);
                     let unanswered = fetcher.requests.take_all(&mut fetcher.peers, connection);
                     fetcher.peers.remove(connection);
                     self.announcer.handle_left(node, peering, fetcher, actions, connection);

@@ -7,6 +7,7 @@ use crate::fetch::{Lateness, Requester};
 use crate::peers::{EXTRA_SOCKET_COUNT, Peering, TourProgress, VisitNeeds, VisitState};
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
+use crate::wire::ids::ConnectionId;
 
 impl Certificates {
     /// An epoch whose holders are asked so often that they stay connected.
@@ -20,6 +21,19 @@ impl Certificates {
 
     pub(crate) fn is_fetching_shards(&self) -> bool {
         self.shards.is_fetching()
+    }
+
+    /// Call it while `fetcher` still has the peer and its requests.
+    pub(crate) fn handle_left(
+        &mut self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
+        connection: ConnectionId,
+    ) {
+        if let Some(peer) = fetcher.peers.get(connection) {
+            self.shards.record_silent_witness(node, peering, connection, peer);
+        }
     }
 
     pub(crate) fn review_visits(&self, node: &NodeState, fetcher: &Fetcher) -> Option<VisitNeeds> {

@@ -238,3 +238,24 @@ fn proof_of_certificate_shards_keeps_its_connections_after_a_failure() {
     assert!(network.max_socket_count <= MAX_SOCKET_COUNT, "{}", network.max_socket_count);
     assert!(network.run_for(20).socket_count > 100, "{}", network.socket_count);
 }
+
+#[test]
+fn replaced_witnesses_stay_in_the_total_of_a_first_proof_and_its_retries() {
+    for behavior in [Corrupt, Silent, Busy, Dripping] {
+        let mut network = create_certificate_holder(true);
+        let heights = network.bundle.as_ref().unwrap().get_heights();
+        let summary = IntervalSummary { coded_heights: heights, raw_heights: heights, excess_bytes: 1 << 20 };
+        network
+            .events
+            .push(Event::Outcome(Outcome::Certificate(CertificateOutcome::Changed(vec![(0, summary)]))));
+        network
+            .listeners
+            .extend((1..241).map(|index| (index, (index, if index % 15 < 7 { Honest } else { behavior }))));
+        network.add_records(1..241);
+        while network.run_for(1).dial_count < 239 {
+            assert!(network.elapsed.as_secs() < 60, "{behavior:?}: {}", network.dial_count);
+        }
+        network.listeners.clear();
+        assert_eq!(network.run_for(300).bundle_retentions, [], "{behavior:?}");
+    }
+}

@@ -28,7 +28,7 @@ use self::cache::RecoveryCache;
 use self::copy::{ShardCopier, list_epoch_intervals};
 use self::fetch::{DIAL_TIME, ShardFetch};
 use self::offers::Offers;
-use self::proof::{check_dialability, prepare_proof};
+use self::proof::{Witness, check_dialability, prepare_proof};
 use crate::fetch::{PendingRequest, Requester};
 use crate::peers::Peering;
 use crate::state::blame::blame_false_shard;
@@ -37,7 +37,7 @@ use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
 use crate::wire::certificate_job::{IntervalClaim, IntervalDescription, IntervalReport};
 use crate::wire::event::Actions;
-use crate::wire::ids::ConnectionId;
+use crate::wire::ids::{ConnectionId, PeerKey};
 use crate::wire::job::LocalError;
 use crate::wire::message::Request;
 
@@ -102,6 +102,8 @@ pub(super) struct Shards {
     fetches: Vec<ShardFetch>,
     /// Whether the raw certificates exceed [`MAX_EXCESS_BYTES`], or did before the prunes that are in progress.
     is_pruning: bool,
+    /// The witnesses that have closed with an unanswered request, each with the time of that.
+    silent_witnesses: BTreeMap<PeerKey, (Witness, Duration)>,
     cursors: [Cursor; PURPOSES.len()],
     cache: RecoveryCache,
     offers: Offers,
@@ -237,6 +239,7 @@ impl Shards {
         self.is_pruning = node.local.certificates.status.unsaved_certificate_bytes > MAX_EXCESS_BYTES
             || !self.cursors[Purpose::Prune as usize].has_failed
                 && self.fetches.iter().any(|fetch| fetch.purpose == Purpose::Prune);
+        self.add_silent_witnesses(node, fetcher);
         for _ in 0..self.fetches.len() {
             let mut fetch = self.fetches.remove(0);
             if fetch.is_decoding

@@ -4,12 +4,15 @@ use cistern_code::certificates::get_interval;
 use rangemap::RangeSet;
 
 use super::fetch::ShardFetch;
+use super::proof::Witness;
 use super::{MAX_BACKGROUND_COUNT, Purpose, Shards};
+use crate::fetch::Peer;
 use crate::peers::{EXTRA_SOCKET_COUNT, Peering, TourProgress, VisitNeeds, VisitState};
 use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
 use crate::state::holders::MAX_CHALLENGE_DURATION;
 use crate::state::node::NodeState;
+use crate::wire::ids::ConnectionId;
 
 /// One tour serves `MAX_BACKGROUND_COUNT` intervals, and a raw window has about 17. Only a join or an import leaves more
 /// than this many, for which standing connections cost fewer handshakes.
@@ -80,6 +83,37 @@ impl Shards {
                 let entry = needs.states.entry(connection).or_insert(state);
                 *entry = state.max(*entry);
             }
+        }
+    }
+
+    /// Keeps a witness that closes with an unanswered request in the total of the proofs and their retries. Its substitutes
+    /// would else make a majority of those that answer.
+    pub(in crate::history::certificates) fn record_silent_witness(
+        &mut self,
+        node: &NodeState,
+        peering: &Peering,
+        connection: ConnectionId,
+        peer: &Peer,
+    ) {
+        if (peer.is_suspect() || !peer.is_idle())
+            && let Some(interval) = self.find_fetched_interval(node)
+            && let Some(witness) = Witness::from_peer(node, peering, interval, connection, peer)
+        {
+            self.silent_witnesses.insert(peer.info.key, (witness, node.get_time()));
+        }
+    }
+
+    pub(super) fn add_silent_witnesses(&mut self, node: &NodeState, fetcher: &Fetcher) {
+        if self.silent_witnesses.is_empty() {
+            return;
+        }
+        self.silent_witnesses
+            .retain(|_, (_, closed_at)| node.get_time() <= *closed_at + MAX_CHALLENGE_DURATION);
+        fetcher.peers.iter().for_each(|(_, peer)| _ = self.silent_witnesses.remove(&peer.info.key));
+        for fetch in
+            self.fetches.iter_mut().filter(|fetch| matches!(fetch.purpose, Purpose::Prune | Purpose::Archive))
+        {
+            fetch.responses.visited_witnesses.extend(&self.silent_witnesses);
         }
     }
 
