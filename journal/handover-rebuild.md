@@ -39,3 +39,17 @@ droplets more than the shards; that order was not logged.
 | No elimination for an idle epoch until no holder has been proven for 0.5 s | Elimination in 4 of 6 runs: 9.6, 10.3, 7.9, 9.9, 7.9 and 8.3 s. The holders stay blocked for seconds. |
 | **Recoveries on their own threads** | On three loaded cores, with 2.4 GB: no elimination on seeds 3 and 4, which both had it before. |
 | That, and no elimination while an unproven holder's response is being checked | The same on seed 4. Rejected: a special case with nothing left to gain, which a liar could prolong. |
+
+## Result
+
+`experiments/measure_handovers.py` at e62723f2, seeds 1 to 5, alternately:
+
+| Ledger | Rebuild, s | Its CPU, s | Slowest of 16 slice joins, s |
+| --- | --- | --- | --- |
+| `standard` | 9.82, 7.75, 7.65, 7.53, 7.93 | 18.6, 14.7, 14.5, 14.4, 15.2 | 1.17, 2.19, 1.06, 1.07, 1.11 |
+| `reference` | 7.84, 8.10, 7.40, 7.68, 8.22 | 14.5, 15.3, 14.1, 14.5, 15.3 | 3.22, failed, 2.35, 1.30, 1.69 |
+
+The medians have ratios of 0.99 and 0.55. The 9.82 s was the first run on a fresh machine, which [usually pays](fast-path.md#the-pipe) for memory that the host has
+not backed; it was not profiled. No machine with IFMA and 32 idle cores has run the fix.
+
+In the failed run, one joiner's directory had 17,223,427 bytes, where the cap was 17,188,834. Which files took them was not recorded, and the run was not repeated.
