@@ -1,0 +1,40 @@
+# Running all regression scripts
+
+**Problem.** CI runs about 20 of the 400 scripts. Most of the others had not run since several redesigns, and at five cores each they take hours.
+
+**Method.** All of them ran once on 8 shared cores, and again on the final code. Without the 100 largest they need 2,000 CPU s, and
+mostly wait. All need about 30,000 CPU s. The longest take 14 to 18 minutes, and the largest 21 GB.
+
+- **One queue failed:** with large scripts first and admission by utilization, 7 scripts finished in 6 minutes. A second queue that ignores
+  utilization ran the 295 small ones in 13 minutes, 12 at a time.
+- **Shared cores starve a small script,** since the kernel is fair to threads and a large script has thousands. One step of
+  `released_versions` took 131 s instead of 32. In the final run each script had its own session, and so its own scheduling group.
+- **A failure left one line,** because the work directory is deleted. `CISTERN_LOG_DIRECTORY` now keeps the logs.
+
+## Product bugs that the first pass found
+
+| Script | Failed runs | Cause |
+| --- | --- | --- |
+| `handover_read_memory` | 1 of 1 | A pending lookup of handovers counted as a missing certificate, so a node reported 10 of 32 stored blocks unavailable. |
+| `one_seed_denies_advertised_port` | 3 of 4 | The next dial-back could go to the peer whose dial-backs had failed, and the one after it waited for the backoff. |
+| `slow_link_slice_join_rebuilds` | 1 of 1 | One of 12 joiners at 40 KB/s took its copy for stalled, and began a rebuild of 2 hours. The fix allows for the download limit; the log does not prove that cause. |
+
+## Outdated scripts
+
+- `interrupted_audit_shown_as_result` expected at most 159 slices beside 159 holders. An audit now counts the node's own slice too.
+- `fast_rolling_reinstall` failed 3 of 3 runs. It wiped the fed node once the others had all bodies, up to 1.9 s before they had all certificates,
+  and 1,275 were lost. Reads now wait for scheduled certificates, which revealed that. `history_verified` was false meanwhile, and the
+  manual asks for a drain, so the set-up now waits for that field before the first wipe. Later wipes still start at `ready`.
+- **A wrong guess:** alarms that named 6 slices beside 100 looked like an audit that a slow link had cut short. All nodes of that script
+  share one /16, which counts as 8 subnets.
+
+## Failures on loaded cores
+
+None of these is fixed, and no limit of a script was changed.
+
+| Script | Failed runs | What was seen |
+| --- | --- | --- |
+| `route_change` | 1 of 6 | No follower was ready, and the lag was 39 blocks, while the source uploaded 31 Mbit/s for a chain of 8. The other runs had a lag of 1 or 2. The cause is unknown. |
+| `false_droplets_scratch_full` | 3 of 4 | The rebuild had not exited 10 s after its timeout. From the code: the shutdown joins the decode threads, and a run of the solver cannot be cancelled. The thread got a fifth of a core. |
+| `upload_socket_buffers` | 2 of 4 | Memory was within the limit, but some uploads got 503. Probably they lagged by the 2 s after which a waiting upload preempts them. |
+| `released_versions` | 1 of 2 | It counted one error in the mixed network, and reached its own timeout before it printed that. |
