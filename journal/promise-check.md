@@ -43,3 +43,31 @@ These runs failed because the scenario expected what the manual does not promise
 | `upload-limit` | Rounds of a fixed duration reach the limit. | They uploaded 46 MB, and 2 MB on overloaded cores. Rounds now end at a byte count. |
 
 Before the rule `catching_up` entered CI, each of CI's six scenarios passed ten times in a row on 6c708d48, on overloaded cores.
+
+## Results on the release's code
+
+No run showed a lost block, a false block or a false readiness. **The check is incomplete:** `large` and `archive` did not reach their
+ends, and `cometbft` missed a timeout. All ran on eight cores that other tests shared.
+
+| Commit | Scenarios (seeds) | Result |
+| --- | --- | --- |
+| e62723f2 | `reinstall` (103); `drain`, `pins`, `schedule`, `upload-limit` (105); `small`, `small-partitions`, `lost-files`, `clocks`, `output-files`, `certificates`, `next-height`, `lost-epoch`, `fork` (106); `lost-headers` (4, 105, 107) | 17 runs passed, and caught all 119 planted errors. |
+| e62723f2 | `cometbft` (105) | **Failed:** no node was ready after 240 s. Each `feed` was killed within 15 s, and the overloaded mock had served it up to 77 blocks, none of which the node then held. The likely cause is that no process completed its first batch; that is not proven. It had passed on 6c708d48 and c48d0c06. |
+| 02211f8f | `certificates` (108) | Passed, and caught 3 planted errors. |
+| 02211f8f | `large` (102) | Out of time. No breach through its fault phases and the reads of acknowledged blocks. Its pruning and its 40% loss were not judged. |
+| 02211f8f | `archive` (101) | Out of time, and judged through its live seal. One answer differed: a `--join slice` node had no `join_plan` yet after the scenario's fixed 15 s, and rightly no slice. Its cache and its 40% loss were not judged. |
+
+The 18 runs on e62723f2 had 69,149 requests, 321,076 compared records and 2,318 compared answers. Their faults were 666 kills, 273 SIGTERMs,
+40 pauses, 74 cut-offs, 65 old disks, 125 wiped directories, 460 damaged files and 5 truncated outputs.
+
+Six other runs on e62723f2 are void, because the machine ran out of process ids and nodes exited with `Resource temporarily unavailable`: `archive` and
+`small` twice, `lost-headers` and `large` once. They were repeated with the same seeds. That `large` also missed its timeout for `saved_height`,
+with the cores saturated. One `large-partitions` was stopped to free cores.
+
+`large-partitions` passed only on 6c708d48. `archive` has never passed whole: its only complete run, on 6c708d48, failed on the two
+wrong guesses about `peers` and the monthly limit, and had an additional archive node for 25 s.
+
+## Not covered
+
+Lying peers other than a false branch, false manifests, power loss, older releases, key replacements, `--port-mapping`, a pruned CometBFT
+network, and the traffic of the `storage` role. A node exits or aborts if it cannot start a thread, which no scenario provokes.
