@@ -38,3 +38,11 @@ None of these is fixed, and no limit of a script was changed.
 | `false_droplets_scratch_full` | 3 of 4 | The rebuild had not exited 10 s after its timeout. From the code: the shutdown joins the decode threads, and a run of the solver cannot be cancelled. The thread got a fifth of a core. |
 | `upload_socket_buffers` | 2 of 4 | Memory was within the limit, but some uploads got 503. Probably they lagged by the 2 s after which a waiting upload preempts them. |
 | `released_versions` | 1 of 2 | It counted one error in the mixed network, and reached its own timeout before it printed that. |
+| `coverage_verdicts_agree` | 1 of 2 | Before the script's own timeout, `verify --network` found 230 of 239 slices and exited 3, and one of 280 nodes reported `at_risk`. |
+| Scenario `churn/replace` | 1 of 2 | With about 7 cores, 154 joiners stayed 50 s behind, with no violation. It passed on 24. Each run took about 1,400 CPU s. |
+
+## The final run
+
+It had 34 minutes on 24 shared cores, on e62723f2 and then on 02211f8f. The plan counted cores and memory, and missed a third limit: a node has 10 to
+20 threads, and the machine has 32,768 process ids. That voided about 15 runs and then allowed only a few large networks at once, so about ten large
+scripts have no verdict on those commits. Each of them had one on an earlier commit of that day.
