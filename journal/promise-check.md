@@ -64,6 +64,8 @@ Six other runs on e62723f2 are void, because the machine ran out of process ids 
 `small` twice, `lost-headers` and `large` once. They were repeated with the same seeds. That `large` also missed its timeout for `saved_height`,
 with the cores saturated. One `large-partitions` was stopped to free cores.
 
+On 02211f8f, `large` and `archive` were stopped before their ends. `large` had no breach through recovery and pruning. In `archive`, a `--join slice` node had no plan after 15 s.
+
 `large-partitions` passed only on 6c708d48. `archive` has never passed whole: its only complete run, on 6c708d48, failed on the two
 wrong guesses about `peers` and the monthly limit, and had an additional archive node for 25 s.
 
