@@ -81,7 +81,7 @@ needs the visited peers again waits until the tour has reached every address, si
 With 210 scripted holders, a third of them lying (`durability/visits.rs`), a proof and a read each held 208 sockets before, and now stay within 64 and 128.
 
 - The old proof replaced silent witnesses as suspects, which removed them from the total. So 112 holders among 240 witnesses passed as a majority. A
-  visited witness now stays; with standing connections, the weakness [remains](../docs/known-issues.md#suspected).
+  visited witness now stays; for standing connections, see [below](#silent-witnesses).
 - The first version described a witness after its connection had closed, and so found none permanent. No proof succeeded.
 - The first threshold for a backlog was 16 intervals. A raw window of six hours has 17, so every following node would have had one.
 - A failed proof first repeated its tour with a backoff. In `differing_certificates_never_pruned`, 2 of 141 nodes had then pruned after 120 s, on four
@@ -104,6 +104,8 @@ replaced its raw certificates by a shard within 14 s.
 | Replace no silent peer during a proof | The test passed by luck. Silent connections also close for other reasons, and 98 of 219 were left. |
 | Count a witness that closed with an unanswered request, for 10 minutes and across retries | Chosen: `replaced_witnesses_stay_in_the_total_of_a_first_proof_and_its_retries`. |
 | The same without an expiry | Not built. Nodes that have left would keep a long backlog from ever being pruned. |
+
+The expiry let liars pass after 10 minutes, and [another rule](witnesses.md#witnesses-that-have-not-answered) has replaced it.
 
 ## Not ported
 

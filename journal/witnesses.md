@@ -81,3 +81,37 @@ ready after 26 s.
 - Inserting a certificate into an output file would move all later records, so a rebuild refuses the file. One read for each
   record would take an estimated 19 hours for 7 million on a hard disk. In an unchanged file it compares the length of each
   1,024 records instead, unless their certificates are coded.
+
+## Witnesses that have not answered
+
+The dialer replaces whoever is slow, so the connected peers are no sample of the network. `peers/witness_draw.rs` adds the others to the total of a proof of
+certificate shards and of a drain.
+
+| The last contact with an address | Counts as |
+| --- | --- |
+| Its first dial or handshake is in progress, or it has not announced itself | Dissent, within the prefix |
+| It closed with an unanswered request, or before its announcement | Dissent |
+| It accepted TCP, and the handshake timed out | Dissent; for 10 minutes if the node has never reached it |
+| A dial was refused or timed out, within 10 minutes of a connection or of the node's start | Dissent, if the node has ever reached it |
+| Any other failed dial | Nothing: most addresses of a real network are dead |
+
+One liar can keep dials to made-up addresses pending without end. The node therefore also evaluates the draw without its last 15 s, in which a dial ends.
+That prefix omits agreements and pending dials, and never a dissent.
+
+While a quorum is awaited, time alone removes no witness. After 10 minutes without one, the node closes its dialable connections, forgets the absent
+witnesses and draws again.
+
+| Rejected, by argument | Why |
+| --- | --- |
+| Every failed dial dissents | No proof or drain would end beside dead addresses. |
+| Any prefix of the draw | Liars that the node has learned first would decide alone. |
+| An expiry for each silent witness | Its substitutes stay, so liars are the majority after it. That was the bug. |
+| No expiry | Silent liars accumulate over the draws of a long run, and veto. |
+| Weighting the absent by the share of reached peers that are connected | Peers that were reached before an outage dilute the dissent. |
+
+What remains:
+
+- A partition that drops SYNs looks like routers. If it hides the honest peers from a node that has not reached them for 10 minutes, the liars are its network.
+  The same holds after 10 minutes of handshakes that time out, for peers that it has never reached.
+- A liar can report hosts of others that accept TCP and stay silent. With as many such subnets as there are honest witnesses, it delays a proof or a default
+  drain for as long as it supplies new ones. Nothing is deleted, and named successors are unaffected.

@@ -4,6 +4,8 @@
 //! /16 or IPv6 /32 around it. At most 40% of the groups are assumed to lie.
 
 use std::net::IpAddr;
+use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -91,6 +93,20 @@ impl Votes {
         })
     }
 
+    /// Counts all dissent, and the other `answers` of the witnesses that were drawn at `draw_times`.
+    pub(crate) fn count_draw(
+        subnet_cap: u32,
+        answers: &[(IpAddr, Answer)],
+        draw_times: &RangeInclusive<Duration>,
+    ) -> Self {
+        let counted = answers.iter().filter_map(|&(ip, answer)| match answer {
+            Answer::Agreement { drawn_at } => draw_times.contains(&drawn_at).then_some((ip, true)),
+            Answer::Pending { drawn_at } => (drawn_at <= *draw_times.end()).then_some((ip, false)),
+            Answer::Dissent => Some((ip, false)),
+        });
+        Self::count_answers(subnet_cap, counted)
+    }
+
     /// Whether an honest group agrees, if the witnesses are the whole network.
     pub(crate) fn exceeds_liar_fraction(self) -> bool {
         self.agreeing > MAX_LIAR_FRACTION * self.total + VOTE_TOLERANCE
@@ -108,6 +124,26 @@ impl Votes {
         let log_likelihood_ratio = get_term(self.agreeing, MAX_LIAR_FRACTION)
             + get_term(self.total - self.agreeing, 1.0 - MAX_LIAR_FRACTION);
         self.exceeds_liar_fraction() && log_likelihood_ratio >= -MAX_ERROR_PROBABILITY.ln()
+    }
+}
+
+/// What a witness has answered so far.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Answer {
+    Agreement {
+        drawn_at: Duration,
+    },
+    /// It disagrees, is silent, or has failed.
+    Dissent,
+    /// Its first dial or its handshake is in progress.
+    Pending {
+        drawn_at: Duration,
+    },
+}
+
+impl Answer {
+    pub(crate) fn new(agrees: bool, drawn_at: Duration) -> Self {
+        if agrees { Self::Agreement { drawn_at } } else { Self::Dissent }
     }
 }
 

@@ -63,8 +63,12 @@ pub(super) struct Entry {
     pub introduction_backoff: RequestBackoff,
     /// Those of the last connection to the owner of `record`, and when that was last active. They are not saved.
     pub last_holdings: Option<Box<(Holdings, Duration)>>,
+    /// When the last connection to its owner was last active. It is not saved.
+    pub reached_at: Option<Duration>,
+    /// When that connection closed, if its peer was a witness that had not answered.
+    pub silent_at: Option<Duration>,
     banned_at: Duration,
-    failed_at: Duration,
+    pub failed_at: Duration,
     first_failed_at: Duration,
     failure_kind: DialFailure,
     jitter_percent: u8,
@@ -84,6 +88,8 @@ impl Entry {
             ban_count: 0,
             introduction_backoff: RequestBackoff::default(),
             last_holdings: None,
+            reached_at: None,
+            silent_at: None,
             banned_at: Duration::ZERO,
             failed_at: Duration::ZERO,
             first_failed_at: Duration::ZERO,

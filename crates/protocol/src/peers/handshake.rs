@@ -304,7 +304,12 @@ impl Peering {
                 && self.connections.get_joined_count() == 0;
             let delay =
                 if reason.is_some() && !needs_addresses { CLOSED_REDIAL_DELAY } else { LOST_REDIAL_DELAY };
+            let is_silent = is_outbound && connection.holdings.is_none() && self.witness_draw.is_awaited(now);
             self.book.update_entry(listen_address, |entry| {
+                if connection.is_joined {
+                    entry.reached_at = Some(connection.last_activity_at);
+                    entry.silent_at = is_silent.then_some(now);
+                }
                 entry.defer_dial(now + add_jitter(delay, &mut self.random));
                 if is_outbound && connection.is_joined {
                     entry.introduction_backoff = connection.introductions.backoff;

@@ -31,6 +31,7 @@ mod tally;
 #[cfg(test)]
 mod tests;
 mod visits;
+mod witness_draw;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::{IpAddr, SocketAddr};
@@ -135,6 +136,7 @@ pub(crate) struct Peering {
     reachability: Reachability,
     maintenance: Maintenance,
     tour: visits::Tour,
+    witness_draw: witness_draw::WitnessDraw,
     /// A moving average over outbound handshakes.
     typical_rtt: Option<Duration>,
     useful_sequence: u64,
@@ -183,6 +185,7 @@ impl Peering {
             reachability: Reachability::new(&config),
             maintenance: Maintenance::new(now.monotonic),
             tour: visits::Tour::default(),
+            witness_draw: witness_draw::WitnessDraw::new(now.monotonic),
             typical_rtt: None,
             useful_sequence: 0,
             last_eviction_at: now.monotonic,

@@ -27,7 +27,7 @@ impl Certificates {
     pub(crate) fn handle_left(
         &mut self,
         node: &NodeState,
-        peering: &Peering,
+        peering: &mut Peering,
         fetcher: &Fetcher,
         connection: ConnectionId,
     ) {

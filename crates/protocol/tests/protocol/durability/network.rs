@@ -175,9 +175,15 @@ impl Network {
         is_outbound: bool,
         offers_raw: bool,
     ) -> ConnectionId {
-        let index = self.behaviors.len() as u8 + 1;
-        let (connection, mut events) =
-            (ConnectionId(index.into()), list_peer_handshake_events(index, is_outbound));
+        let connection = ConnectionId(self.behaviors.len() as u64 + 1);
+        // The index repeats only for listeners, which have their own keys and addresses.
+        let index = (self.behaviors.len() % 247) as u8 + 1;
+        let mut events = list_peer_handshake_events(index, is_outbound);
+        for event in &mut events {
+            if let Event::Connected { connection: id, .. } | Event::Received { connection: id, .. } = event {
+                *id = connection;
+            }
+        }
         set_capabilities(&mut events, TEMPORARY_PEERS_CAPABILITY);
         if let Event::Connected { address, .. } = &mut events[0] {
             address.set_ip(ip.unwrap_or([127, 1, index, 1].into()));

@@ -1,6 +1,7 @@
 //! Challenges in a network that has more holders than the node keeps connections.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use cistern_code::certificates::{HeightMask, IntervalSummary};
 use cistern_protocol::*;
@@ -176,6 +177,17 @@ fn create_certificate_holder(is_raw: bool) -> Network {
     network
 }
 
+/// Returns such a node before its first proof, for which it keeps its connections.
+fn create_first_prover() -> Network {
+    let mut network = create_certificate_holder(true);
+    let heights = network.bundle.as_ref().unwrap().get_heights();
+    let summary = IntervalSummary { coded_heights: heights, raw_heights: heights, excess_bytes: 1 << 20 };
+    network
+        .events
+        .push(Event::Outcome(Outcome::Certificate(CertificateOutcome::Changed(vec![(0, summary)]))));
+    network
+}
+
 #[test]
 fn proof_of_certificate_shards_stays_within_the_socket_limit_beside_a_third_of_liars() {
     for behavior in [Honest, Corrupt, Busy, Silent, Dripping] {
@@ -188,8 +200,8 @@ fn proof_of_certificate_shards_stays_within_the_socket_limit_beside_a_third_of_l
 
 #[test]
 fn visited_witnesses_without_a_shard_stay_in_the_total_of_a_proof() {
-    for behavior in [Corrupt, Silent] {
-        let mut network = create_certificate_holder(true);
+    for (behavior, is_first) in [(Corrupt, false), (Silent, false), (Corrupt, true), (Silent, true)] {
+        let mut network = if is_first { create_first_prover() } else { create_certificate_holder(true) };
         network
             .listeners
             .extend((1..241).map(|index| (index, (index, if index % 15 < 7 { Honest } else { behavior }))));
@@ -198,7 +210,7 @@ fn visited_witnesses_without_a_shard_stay_in_the_total_of_a_proof() {
             assert!(network.elapsed.as_secs() < 60, "{behavior:?}: {}", network.dial_count);
         }
         network.run_for(7);
-        assert_eq!(network.bundle_retentions, [], "{behavior:?}");
+        assert_eq!(network.bundle_retentions, [], "{behavior:?}, {is_first}");
     }
 }
 
@@ -242,12 +254,7 @@ fn proof_of_certificate_shards_keeps_its_connections_after_a_failure() {
 #[test]
 fn replaced_witnesses_stay_in_the_total_of_a_first_proof_and_its_retries() {
     for behavior in [Corrupt, Silent, Busy, Dripping] {
-        let mut network = create_certificate_holder(true);
-        let heights = network.bundle.as_ref().unwrap().get_heights();
-        let summary = IntervalSummary { coded_heights: heights, raw_heights: heights, excess_bytes: 1 << 20 };
-        network
-            .events
-            .push(Event::Outcome(Outcome::Certificate(CertificateOutcome::Changed(vec![(0, summary)]))));
+        let mut network = create_first_prover();
         network
             .listeners
             .extend((1..241).map(|index| (index, (index, if index % 15 < 7 { Honest } else { behavior }))));
@@ -257,5 +264,40 @@ fn replaced_witnesses_stay_in_the_total_of_a_first_proof_and_its_retries() {
         }
         network.listeners.clear();
         assert_eq!(network.run_for(300).bundle_retentions, [], "{behavior:?}");
+    }
+}
+
+#[test]
+fn witnesses_count_from_their_dial_unless_nothing_listens_at_their_address() {
+    for (dial_failure, is_prune_expected) in [
+        (None, false),
+        (Some(DialFailure::HandshakeTimeout), false),
+        (Some(DialFailure::ConnectTimeout), true),
+        (Some(DialFailure::Rejected), true),
+    ] {
+        let mut network = create_first_prover();
+        network.dial_failure = dial_failure;
+        add_listeners(network.add_records(115..245), 1..115, Honest).run_for(120);
+        assert_eq!(!network.bundle_retentions.is_empty(), is_prune_expected, "{dial_failure:?}");
+    }
+}
+
+#[test]
+fn silent_witnesses_stay_in_the_total_until_they_have_left() {
+    for (dial_failure, is_prune_expected) in
+        [(DialFailure::HandshakeTimeout, false), (DialFailure::ConnectTimeout, true)]
+    {
+        let mut network = create_first_prover();
+        let get_behavior = |index| if index % 15 < 7 { Honest } else { Silent };
+        network.listeners.extend((1..241).map(|index| (index, (index, get_behavior(index)))));
+        network.add_records(1..241);
+        while network.run_for(1).dial_count < 239 {}
+        let silent_connections = network.behaviors.iter().filter(|(_, behavior)| **behavior == Silent);
+        network.events.extend(silent_connections.map(|(&connection, _)| Event::Disconnected(connection)));
+        network.listeners.retain(|_, (_, behavior)| *behavior == Honest);
+        network.dial_failure = Some(dial_failure);
+        network.step = Duration::from_millis(100);
+        assert_eq!(network.run_for(550).bundle_retentions, [], "{dial_failure:?}");
+        assert_eq!(!network.run_for(800).bundle_retentions.is_empty(), is_prune_expected, "{dial_failure:?}");
     }
 }

@@ -28,7 +28,7 @@ use self::cache::RecoveryCache;
 use self::copy::{ShardCopier, list_epoch_intervals};
 use self::fetch::{DIAL_TIME, ShardFetch};
 use self::offers::Offers;
-use self::proof::{Witness, check_dialability, prepare_proof};
+use self::proof::{check_dialability, prepare_proof};
 use crate::fetch::{PendingRequest, Requester};
 use crate::peers::Peering;
 use crate::state::blame::blame_false_shard;
@@ -37,7 +37,7 @@ use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
 use crate::wire::certificate_job::{IntervalClaim, IntervalDescription, IntervalReport};
 use crate::wire::event::Actions;
-use crate::wire::ids::{ConnectionId, PeerKey};
+use crate::wire::ids::ConnectionId;
 use crate::wire::job::LocalError;
 use crate::wire::message::Request;
 
@@ -74,6 +74,10 @@ impl Purpose {
     fn counts_holders(self) -> bool {
         matches!(self, Self::Archive | Self::Audit | Self::Prune)
     }
+
+    fn permits_deletion(self) -> bool {
+        matches!(self, Self::Archive | Self::Prune)
+    }
 }
 
 /// The intervals of one purpose take turns, so that one that fails holds back no other.
@@ -102,8 +106,8 @@ pub(super) struct Shards {
     fetches: Vec<ShardFetch>,
     /// Whether the raw certificates exceed [`MAX_EXCESS_BYTES`], or did before the prunes that are in progress.
     is_pruning: bool,
-    /// The witnesses that have closed with an unanswered request, each with the time of that.
-    silent_witnesses: BTreeMap<PeerKey, (Witness, Duration)>,
+    /// When the proofs are evaluated again, even if no response arrives.
+    next_evaluation_at: Duration,
     cursors: [Cursor; PURPOSES.len()],
     cache: RecoveryCache,
     offers: Offers,
@@ -239,7 +243,7 @@ impl Shards {
         self.is_pruning = node.local.certificates.status.unsaved_certificate_bytes > MAX_EXCESS_BYTES
             || !self.cursors[Purpose::Prune as usize].has_failed
                 && self.fetches.iter().any(|fetch| fetch.purpose == Purpose::Prune);
-        self.add_silent_witnesses(node, fetcher);
+        self.review_witnesses(node, peering, actions);
         for _ in 0..self.fetches.len() {
             let mut fetch = self.fetches.remove(0);
             if fetch.is_decoding
@@ -334,6 +338,9 @@ impl Shards {
             fetch.purpose = Purpose::Read;
         } else if !self.is_needed(node, previous, interval) {
             self.cursors[previous as usize].has_failed = false;
+            if previous.permits_deletion() {
+                peering.record_quorum(node.now);
+            }
             fetch.purpose = Purpose::Prune;
             if !(self.is_needed(node, Purpose::Prune, interval)
                 && self.has_capacity(node, Purpose::Prune)

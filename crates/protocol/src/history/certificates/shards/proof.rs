@@ -1,6 +1,8 @@
 //! What the holders of an interval's certificates prove.
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
+use std::time::Duration;
 
 use cistern_code::certificates::{
     BundleRoot, DATA_SHARD_COUNT, HeightMask, MAX_BUNDLES_PER_INTERVAL, get_interval_heights,
@@ -18,7 +20,7 @@ use crate::state::holders::{
 use crate::state::node::NodeState;
 use crate::wire::certificate_job::BundleRetention;
 use crate::wire::ids::{ConnectionId, PeerKey};
-use crate::witnesses::Votes;
+use crate::witnesses::{Answer, Votes};
 
 /// A dialable peer that would have the certificates of an interval.
 #[derive(Clone, Copy, Debug)]
@@ -28,6 +30,7 @@ pub(super) struct Witness {
     /// How it counts if it holds a bundle.
     holder: Holder,
     is_temporary: bool,
+    drawn_at: Duration,
 }
 
 impl Witness {
@@ -41,7 +44,13 @@ impl Witness {
         (is_witness(node, peer, interval) && is_dialable(peering, peer)).then(|| {
             let response = if peer.is_provisional() { Response::Unconfirmed } else { Response::Verified };
             let holder = Holder { response, ..describe_claim(peering, peer) };
-            Self { connection, key: peer.info.key, holder, is_temporary: peer.is_temporary }
+            Self {
+                connection,
+                key: peer.info.key,
+                holder,
+                is_temporary: peer.is_temporary,
+                drawn_at: peer.connected_at,
+            }
         })
     }
 }
@@ -52,6 +61,8 @@ pub(super) struct Witnesses<'a> {
     peering: &'a Peering,
     epoch: u64,
     witnesses: Vec<Witness>,
+    /// The drawn peers that have not shown whether they are witnesses, or have not answered.
+    absent_witnesses: Vec<(IpAddr, Answer)>,
 }
 
 impl<'a> Witnesses<'a> {
@@ -64,7 +75,7 @@ impl<'a> Witnesses<'a> {
         let witnesses = (fetcher.peers.iter())
             .filter_map(|(connection, peer)| Witness::from_peer(node, peering, interval, connection, peer));
         let epoch = node.local.find_epoch(get_interval_heights(interval).start);
-        Self { node, peering, epoch, witnesses: witnesses.collect() }
+        Self { node, peering, epoch, witnesses: witnesses.collect(), absent_witnesses: Vec::new() }
     }
 
     pub(super) fn count_votes(&self, agrees: impl Fn(ConnectionId) -> bool) -> Votes {
@@ -79,14 +90,22 @@ impl<'a> Witnesses<'a> {
     /// Honest nodes encode an epoch in any case, but need not have a given bundle. Without the second condition, liars
     /// alone could vouch for one that nobody else holds.
     fn are_holders_sufficient(&self, is_holder: impl Fn(ConnectionId) -> bool) -> bool {
-        self.count_votes(&is_holder).is_majority()
-            && self.count_holders(is_holder).get_verdict(&self.node.config.coding) == Verdict::Saved
+        let config = &self.node.config;
+        let answers = (self.witnesses.iter())
+            .map(|witness| (witness.holder.ip, Answer::new(is_holder(witness.connection), witness.drawn_at)));
+        let answers = Vec::from_iter(answers.chain(self.absent_witnesses.iter().copied()));
+        self.peering.iter_draw_prefixes(self.node.now).any(|draw_times| {
+            let is_drawn_holder =
+                |witness: &Witness| draw_times.contains(&witness.drawn_at) && is_holder(witness.connection);
+            Votes::count_draw(config.max_holders_per_subnet, &answers, &draw_times).is_majority()
+                && self.count_holders(is_drawn_holder).get_verdict(&config.coding) == Verdict::Saved
+        })
     }
 
-    fn count_holders(&self, is_holder: impl Fn(ConnectionId) -> bool) -> Tally {
+    fn count_holders(&self, is_holder: impl Fn(&Witness) -> bool) -> Tally {
         let keys = BTreeSet::from_iter(self.witnesses.iter().map(|witness| witness.key));
         let holders = (self.witnesses.iter())
-            .filter(|witness| !witness.is_temporary && is_holder(witness.connection))
+            .filter(|witness| !witness.is_temporary && is_holder(witness))
             .map(|witness| witness.holder)
             .chain(iter_reached_holders(self.node, self.peering, self.epoch, |key| keys.contains(key)));
         self.node.config.get_saved_rule().count_holders(&Vec::from_iter(holders))
@@ -130,7 +149,7 @@ impl ShardGroup {
 }
 
 impl Responses {
-    /// The connected and the visited witnesses. A key counts once.
+    /// The connected, the visited and the absent witnesses. A key counts once.
     fn list_witnesses<'a>(
         &self,
         node: &'a NodeState,
@@ -143,6 +162,8 @@ impl Responses {
         let visited = (self.visited_witnesses.values().map(|&(witness, _)| witness))
             .filter(|witness| !connected_keys.contains(&witness.key) && !peering.is_banned(witness.key));
         witnesses.witnesses.extend(visited);
+        witnesses.absent_witnesses =
+            peering.list_absent_witnesses(|key| self.visited_witnesses.contains_key(&key));
         witnesses
     }
 

@@ -1,5 +1,7 @@
 //! Which visits the fetches of shards still need. See `journal/holder-visits.md`.
 
+use std::time::Duration;
+
 use cistern_code::certificates::get_interval;
 use rangemap::RangeSet;
 
@@ -12,6 +14,7 @@ use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
 use crate::state::holders::MAX_CHALLENGE_DURATION;
 use crate::state::node::NodeState;
+use crate::wire::event::Actions;
 use crate::wire::ids::ConnectionId;
 
 /// One tour serves `MAX_BACKGROUND_COUNT` intervals, and a raw window has about 17. Only a join or an import leaves more
@@ -21,6 +24,7 @@ const MAX_TOURED_INTERVAL_COUNT: u64 = 8 * MAX_BACKGROUND_COUNT as u64;
 const VISITS_PER_SAVED_SLICE: usize = 4;
 /// The visits that a fetch keeps open for its fallback to raw certificates.
 const MAX_RAW_HOLDER_COUNT: usize = 16;
+const EVALUATION_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Shards {
     pub(in crate::history::certificates) fn is_fetching(&self) -> bool {
@@ -91,7 +95,7 @@ impl Shards {
     pub(in crate::history::certificates) fn record_silent_witness(
         &mut self,
         node: &NodeState,
-        peering: &Peering,
+        peering: &mut Peering,
         connection: ConnectionId,
         peer: &Peer,
     ) {
@@ -99,21 +103,30 @@ impl Shards {
             && let Some(interval) = self.find_fetched_interval(node)
             && let Some(witness) = Witness::from_peer(node, peering, interval, connection, peer)
         {
-            self.silent_witnesses.insert(peer.info.key, (witness, node.get_time()));
+            peering.record_silent_witness(node.now, peer.info.key, peer.info.address);
+            // It may have answered these before.
+            for fetch in self.fetches.iter_mut().filter(|fetch| fetch.purpose.permits_deletion()) {
+                fetch.responses.visited_witnesses.insert(peer.info.key, (witness, node.get_time()));
+            }
         }
     }
 
-    pub(super) fn add_silent_witnesses(&mut self, node: &NodeState, fetcher: &Fetcher) {
-        if self.silent_witnesses.is_empty() {
+    /// Keeps the draw of witnesses while a proof is due, and evaluates the proofs again as its dials end.
+    pub(super) fn review_witnesses(
+        &mut self,
+        node: &NodeState,
+        peering: &mut Peering,
+        actions: &mut Actions,
+    ) {
+        if self.find_prunable_interval(node).is_none()
+            && !self.fetches.iter().any(|fetch| fetch.purpose.permits_deletion())
+        {
             return;
         }
-        self.silent_witnesses
-            .retain(|_, (_, closed_at)| node.get_time() <= *closed_at + MAX_CHALLENGE_DURATION);
-        fetcher.peers.iter().for_each(|(_, peer)| _ = self.silent_witnesses.remove(&peer.info.key));
-        for fetch in
-            self.fetches.iter_mut().filter(|fetch| matches!(fetch.purpose, Purpose::Prune | Purpose::Archive))
-        {
-            fetch.responses.visited_witnesses.extend(&self.silent_witnesses);
+        peering.await_quorum(node.now, actions);
+        if node.get_time() >= self.next_evaluation_at {
+            self.next_evaluation_at = node.get_time() + EVALUATION_INTERVAL;
+            self.fetches.iter_mut().for_each(|fetch| fetch.has_changed |= fetch.purpose.permits_deletion());
         }
     }
 
