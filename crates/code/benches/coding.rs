@@ -6,8 +6,9 @@
 mod fixture;
 
 use cistern_code::{
-    BufferPool, Decoder, DropletId, EpochLayout, EpochSummary, Offer, PeelGraph, SLICE_DROPLET_COUNT,
-    SliceEncoder, SymbolBuilder, VerifiedDroplet, compute_slice_hashes,
+    BufferPool, DROPLET_HASHES_BYTES, Decoder, DropletId, EpochLayout, EpochSummary, LayoutError, Offer,
+    PeelGraph, ProvenBody, SLICE_DROPLET_COUNT, SliceEncoder, SliceHasher, SymbolBuilder, VerifiedDroplet,
+    compute_slice_hashes,
 };
 use criterion::{BatchSize, Criterion, SamplingMode, Throughput, criterion_group, criterion_main};
 use fixture::TestEpoch;
@@ -20,6 +21,23 @@ const STALLED_PEER_COUNT: u32 = 90;
 
 fn list_droplets(slice_count: u32) -> impl Iterator<Item = DropletId> {
     (0..slice_count).flat_map(DropletId::list_slice)
+}
+
+fn hash_slices(
+    epoch: &TestEpoch,
+    slice_count: u32,
+    max_stripe_bytes: usize,
+    pool: &BufferPool,
+) -> Vec<[u8; DROPLET_HASHES_BYTES]> {
+    let mut hasher = SliceHasher::new(epoch.layout.clone());
+    for (height, body) in (0..).zip(&epoch.bodies) {
+        hasher.add_body(&ProvenBody::new(&epoch.layout, height, body).unwrap());
+    }
+    let read_range = |height, offset, output: &mut [u8]| {
+        output.copy_from_slice(&epoch.bodies[height as usize][offset as usize..][..output.len()]);
+        Ok::<_, LayoutError>(())
+    };
+    hasher.finish(&Vec::from_iter(0..slice_count), max_stripe_bytes, pool, read_range).unwrap()
 }
 
 fn encode_droplets(
@@ -127,6 +145,11 @@ fn measure_coding(criterion: &mut Criterion) {
     group.bench_function("manifest", |bencher| {
         bencher.iter(|| compute_slice_hashes(&epoch.genesis, &summary, &epoch.symbols, &pool).unwrap())
     });
+    for stripe_mib in [4, 16, 48] {
+        group.bench_function(format!("hash 270 slices in {stripe_mib} MiB"), |bencher| {
+            bencher.iter(|| hash_slices(&epoch, 270, stripe_mib << 20, &pool))
+        });
+    }
     for slice_count in [1, 4, 5, 270, 1024] {
         group.bench_function(format!("encode {slice_count} slices"), |bencher| {
             bencher.iter(|| encode_droplets(&epoch, list_droplets(slice_count), &pool))

@@ -30,7 +30,7 @@ impl<'a> ProvenBody<'a> {
     }
 
     /// Returns each symbol with the data and the proof that this body contributes, and their offsets in it.
-    fn list_fragments(&self) -> impl Iterator<Item = (SymbolIndex, [(usize, &[u8]); 2])> {
+    pub(crate) fn list_fragments(&self) -> impl Iterator<Item = (SymbolIndex, [(usize, &[u8]); 2])> {
         self.pieces.iter().zip(&self.proofs).map(|(piece, proof)| {
             let data = &self.body[piece.body_range.start as usize..piece.body_range.end as usize];
             (piece.symbol, [(piece.data_range.start, data), (piece.proof_range.start, &proof[..])])
@@ -39,13 +39,13 @@ impl<'a> ProvenBody<'a> {
 }
 
 /// Tracks which bodies of an epoch were added. Empty bodies are optional.
-struct BodyTracker {
+pub(crate) struct BodyTracker {
     layout: Arc<EpochLayout>,
     is_added: Vec<bool>,
 }
 
 impl BodyTracker {
-    fn new(layout: Arc<EpochLayout>) -> Self {
+    pub(crate) fn new(layout: Arc<EpochLayout>) -> Self {
         Self {
             is_added: layout.get_heights().map(|height| layout.get_body_length(height) == 0).collect(),
             layout,
@@ -53,7 +53,7 @@ impl BodyTracker {
     }
 
     /// Returns whether `body` is new.
-    fn insert_body(&mut self, body: &ProvenBody) -> bool {
+    pub(crate) fn insert_body(&mut self, body: &ProvenBody) -> bool {
         let block = self.layout.get_block_index(body.height);
         assert_eq!(
             self.layout.get_last_block_id(),
@@ -63,7 +63,7 @@ impl BodyTracker {
         !std::mem::replace(&mut self.is_added[block], true)
     }
 
-    fn check_complete(&self) -> Result<(), LayoutError> {
+    pub(crate) fn check_complete(&self) -> Result<(), LayoutError> {
         let missing = self.layout.get_heights().zip(&self.is_added).find(|(_, is_added)| !**is_added);
         missing.map_or(Ok(()), |(height, _)| Err(LayoutError::MissingBody { height }))
     }
@@ -167,9 +167,14 @@ impl DropletSampler {
 
     /// Verifies `body` and adds it to the samples. An error changes nothing; a repeated body is ignored.
     pub fn add_body(&mut self, height: u64, body: &[u8]) -> Result<(), LayoutError> {
-        let body = ProvenBody::new(&self.tracker.layout, height, body)?;
-        if !self.tracker.insert_body(&body) {
-            return Ok(());
+        self.add_proven_body(&ProvenBody::new(&self.tracker.layout, height, body)?);
+        Ok(())
+    }
+
+    /// Like [`add_body`](Self::add_body), for a body that was hashed elsewhere.
+    pub fn add_proven_body(&mut self, body: &ProvenBody) {
+        if !self.tracker.insert_body(body) {
+            return;
         }
         for (symbol, fragments) in body.list_fragments() {
             for &droplet in self.graph.get_droplets_with(symbol) {
@@ -186,7 +191,6 @@ impl DropletSampler {
                 }
             }
         }
-        Ok(())
     }
 
     /// Checks that every body was added, and returns the samples in request order.

@@ -212,6 +212,20 @@ impl EpochLayout {
         self.boundaries[usize::from(symbol)]..self.boundaries[usize::from(symbol) + 1]
     }
 
+    /// Returns the heights and the non-empty body ranges that fill the bytes `columns` of `symbol`, up to its proofs.
+    pub(crate) fn list_body_ranges(
+        &self,
+        symbol: SymbolIndex,
+        columns: &Range<usize>,
+    ) -> impl Iterator<Item = (u64, Range<u64>)> {
+        let extent = self.get_extent(symbol);
+        let locate_column = |column: usize| extent.end.min(extent.start + column as u64);
+        let extent = locate_column(columns.start)..locate_column(columns.end);
+        self.body_offsets.list_blocks(extent.clone()).map(move |block| {
+            (self.get_heights().start + block as u64, self.body_offsets.clip_block(block, &extent))
+        })
+    }
+
     /// Returns the offset at which the zeros of `symbol` start.
     pub(crate) fn get_padding_start(&self, symbol: SymbolIndex) -> usize {
         let extent = self.get_extent(symbol);

@@ -13,6 +13,7 @@ mod epoch;
 mod epoch_headers;
 mod event;
 mod graph;
+mod hasher;
 mod layout;
 mod loss;
 mod manifest;
@@ -40,6 +41,7 @@ pub use epoch::{EpochSealer, EpochSummary};
 pub use epoch_headers::HeaderReader;
 pub use event::{DecodeEvent, Offer, SolveResult};
 pub use graph::DropletGraph;
+pub use hasher::SliceHasher;
 pub use layout::{EpochLayout, LayoutError, Piece};
 pub use loss::LossSearch;
 pub use manifest::{

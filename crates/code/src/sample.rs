@@ -1,4 +1,4 @@
-//! Samples of a droplet that a manifest verifies, without the epoch's bodies.
+//! Samples of a droplet that the droplet hashes of its slice verify. A manifest or the epoch's bodies verify those.
 //!
 //! ```text
 //! sample = the 12 droplet hashes of the slice | one BLAKE3 chunk of the droplet | its proof
@@ -37,11 +37,15 @@ impl DropletSample {
         droplet: DropletId,
         encoded: &[u8],
     ) -> bool {
-        encoded.split_at_checked(DROPLET_HASHES_BYTES).is_some_and(|(hashes, chunk)| {
-            let expected_hash = hashes.as_chunks().0.get(droplet.slot as usize);
-            manifest.has_slice_hash(epoch, droplet.slice, hashes)
-                && expected_hash.is_some_and(|&hash| self.0.compute_hash(chunk) == Some(hash))
-        })
+        self.extract_hashes(droplet, encoded)
+            .is_some_and(|hashes| manifest.has_slice_hash(epoch, droplet.slice, hashes))
+    }
+
+    /// Returns the droplet hashes in `encoded`, if its chunk is this sample of the `droplet` that they describe.
+    pub fn extract_hashes<'a>(&self, droplet: DropletId, encoded: &'a [u8]) -> Option<&'a [u8]> {
+        let (hashes, chunk) = encoded.split_at_checked(DROPLET_HASHES_BYTES)?;
+        let expected_hash = *hashes.as_chunks().0.get(droplet.slot as usize)?;
+        (self.0.compute_hash(chunk) == Some(expected_hash)).then_some(hashes)
     }
 }
 

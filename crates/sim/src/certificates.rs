@@ -37,7 +37,12 @@ pub fn execute_certificate_job(
         }
         CertificateJob::Recover { interval, shard_sets } => {
             let liars = shard_sets.into_iter().flat_map(|shard_set| shard_set.sources).collect();
-            CertificateOutcome::Recovered { interval, liars, result: Ok(Default::default()) }
+            CertificateOutcome::Recovered {
+                interval,
+                valid_roots: Vec::new(),
+                liars,
+                result: Ok(Default::default()),
+            }
         }
         CertificateJob::FindHandovers(heights) => {
             CertificateOutcome::Handovers { checked_heights: heights, heights: Default::default() }

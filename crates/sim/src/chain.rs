@@ -48,6 +48,13 @@ impl SymbolicEpoch {
         Payload::new(range.end - range.start, derive_content(("sample", self.summary.index, droplet, range)))
     }
 
+    /// Returns the response to a `Request::DropletSample`, if `offset` is within a droplet.
+    pub fn encode_hashed_sample(&self, droplet: DropletId, offset: u64) -> Option<Payload> {
+        let byte_count =
+            cistern_code::DropletSample::new(self.get_real_symbol_bytes(), offset)?.count_bytes();
+        Some(Payload::new(byte_count, derive_content(("hashed sample", self.summary.index, droplet, offset))))
+    }
+
     /// Returns the symbols that hold only bodies of `raw_heights`, and at least one.
     pub fn list_raw_symbols(&self, raw_heights: &RangeSet<u64>) -> Vec<SymbolIndex> {
         let collect_symbols = |is_raw: bool| -> BTreeSet<SymbolIndex> {

@@ -70,7 +70,7 @@ impl Chain {
             Request::Droplet { droplet, .. } | Request::DropletRange { droplet, .. } => {
                 self.blocks.get_spec().false_manifest_slots.contains(&droplet.slot)
             }
-            _ => matches!(request, Request::DropletHashes { .. }),
+            _ => matches!(request, Request::DropletHashes { .. } | Request::DropletSample { .. }),
         };
         if is_forged {
             Payload::new(payload.byte_count, derive_content(("forged", payload)))

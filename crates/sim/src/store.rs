@@ -177,6 +177,7 @@ impl Store {
         match request {
             Request::Droplet { epoch, .. }
             | Request::DropletRange { epoch, .. }
+            | Request::DropletSample { epoch, .. }
             | Request::DropletHashes { epoch, .. }
                 if self.keys.forged_epochs.contains(epoch) =>
             {
@@ -229,8 +230,9 @@ impl Store {
             }
             // No simulated node codes certificates.
             Request::ArchivedShard { .. } => None,
-            // Only `cistern verify` asks for it, and no scenario runs that.
-            Request::DropletSample { .. } => None,
+            &Request::DropletSample { epoch, droplet, offset } => {
+                find_epoch(epoch, droplet)?.encode_hashed_sample(droplet, offset)
+            }
             Request::ProvenDroplet { .. } => unreachable!("`read_response` reads its droplet"),
             &Request::DropletRange { epoch, droplet, ref range } => find_epoch(epoch, droplet)
                 .filter(|epoch| !range.is_empty() && range.end <= epoch.get_real_symbol_bytes())

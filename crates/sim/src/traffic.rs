@@ -45,7 +45,7 @@ impl Traffic {
             Request::Droplet { droplet, .. } if droplet.get_symbol().is_some() => Self::Symbols,
             Request::ProvenDroplet { is_forwarded: true, .. } => Self::PooledDroplets,
             Request::Droplet { .. } | Request::ProvenDroplet { .. } => Self::Droplets,
-            Request::DropletRange { .. } => Self::Samples,
+            Request::DropletRange { .. } | Request::DropletSample { .. } => Self::Samples,
             _ => Self::Metadata,
         }
     }

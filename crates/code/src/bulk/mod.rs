@@ -5,6 +5,8 @@
 mod gfni;
 mod tables;
 
+use std::ops::Range;
+
 use blake3::hazmat::{self, ChainingValue, HasherExt, Mode};
 #[cfg(feature = "parallel")]
 use rayon::prelude::*;
@@ -113,27 +115,76 @@ pub(crate) fn hash_striped(sources: &[&[u8]], rows: &[&[SymbolIndex]], pool: &Bu
     let stripe_indices = 0..symbol_bytes.div_ceil(HASH_STRIPE_BYTES);
     #[cfg(feature = "parallel")]
     let stripe_indices = stripe_indices.into_par_iter();
-    let hash_stripe = |index| hash_stripe(&matrix, sources, index * HASH_STRIPE_BYTES, pool);
-    let mut stripes: Vec<Vec<ChainingValue>> = stripe_indices.map(hash_stripe).collect();
-    if stripes.len() == 1 {
-        return stripes.swap_remove(0);
-    }
-    let hash_row = |row| {
-        let [left, right] = merge_halves(&stripes, row);
-        hazmat::merge_subtrees_root(&left, &right, Mode::Hash).into()
+    let hash_stripe = |index| {
+        let offset = index * HASH_STRIPE_BYTES;
+        hash_stripe(&matrix, &slice_stripe(sources, offset, HASH_STRIPE_BYTES), offset, symbol_bytes, pool)
     };
-    (0..rows.len()).map(hash_row).collect()
+    let stripes: Vec<Vec<ChainingValue>> = stripe_indices.map(hash_stripe).collect();
+    let mut subtrees = SubtreeStack::default();
+    stripes.into_iter().for_each(|values| subtrees.push_stripe(values));
+    subtrees.finish()
 }
 
-/// Returns the chaining value of each row in the stripe at `offset`, or its hash if there is no other stripe.
-fn hash_stripe(matrix: &Matrix, sources: &[&[u8]], offset: usize, pool: &BufferPool) -> Vec<ChainingValue> {
-    let is_root = sources[0].len() <= HASH_STRIPE_BYTES;
-    let sources = slice_stripe(sources, offset, HASH_STRIPE_BYTES);
-    let (width, stride) = (sources[0].len(), HASH_STRIPE_BYTES + ROW_PADDING_BYTES);
+/// Like [`hash_striped`] on one thread, for a caller that holds only one stripe of the sources at a time.
+pub(crate) struct StripeHasher<'a> {
+    matrix: Matrix<'a>,
+    symbol_bytes: usize,
+    /// A power of two, so that each stripe is a BLAKE3 subtree.
+    stripe_bytes: usize,
+    subtrees: SubtreeStack,
+}
+
+impl<'a> StripeHasher<'a> {
+    /// One stripe of the sources and of the dense rows takes at most `max_bytes`, unless it is one BLAKE3 chunk wide.
+    pub(crate) fn new(
+        rows: &'a [&'a [SymbolIndex]],
+        symbol_count: usize,
+        symbol_bytes: usize,
+        max_bytes: usize,
+    ) -> Self {
+        let matrix = Matrix::new(rows, symbol_count);
+        let row_bytes =
+            (max_bytes / (symbol_count + matrix.dense_count + 1)).saturating_sub(ROW_PADDING_BYTES);
+        let stripe_bytes = 1 << row_bytes.clamp(blake3::CHUNK_LEN, HASH_STRIPE_BYTES).ilog2();
+        Self { matrix, symbol_bytes, stripe_bytes, subtrees: SubtreeStack::default() }
+    }
+
+    /// The distance that the sources of a stripe should have in one buffer.
+    pub(crate) fn get_row_stride(&self) -> usize {
+        self.stripe_bytes + ROW_PADDING_BYTES
+    }
+
+    /// The bytes of each source that [`Self::add_stripe`] takes next, or `None` after the last stripe.
+    pub(crate) fn get_next_columns(&self) -> Option<Range<usize>> {
+        let start = self.subtrees.stripe_count * self.stripe_bytes;
+        (start < self.symbol_bytes).then(|| start..self.symbol_bytes.min(start + self.stripe_bytes))
+    }
+
+    pub(crate) fn add_stripe(&mut self, sources: &[&[u8]], pool: &BufferPool) {
+        let offset = self.subtrees.stripe_count * self.stripe_bytes;
+        self.subtrees.push_stripe(hash_stripe(&self.matrix, sources, offset, self.symbol_bytes, pool));
+    }
+
+    pub(crate) fn finish(self) -> Vec<[u8; 32]> {
+        self.subtrees.finish()
+    }
+}
+
+/// Returns the chaining value of each row in the stripe `sources` at `offset`, or its hash if there is no other stripe.
+fn hash_stripe(
+    matrix: &Matrix,
+    sources: &[&[u8]],
+    offset: usize,
+    symbol_bytes: usize,
+    pool: &BufferPool,
+) -> Vec<ChainingValue> {
+    let width = sources[0].len();
+    let (is_root, stride) =
+        (width == symbol_bytes, width.next_multiple_of(blake3::CHUNK_LEN) + ROW_PADDING_BYTES);
     let mut scratch = pool.take((matrix.dense_count + 1) * stride);
     let mut outputs: Vec<&mut [u8]> = scratch.chunks_mut(stride).map(|output| &mut output[..width]).collect();
     let sparse_output = outputs.pop().expect("`scratch` has one more row than the dense ones");
-    matrix.multiply_dense_rows(&sources, &mut outputs);
+    matrix.multiply_dense_rows(sources, &mut outputs);
     let hash_bytes = |bytes: &[u8]| match is_root {
         true => blake3::hash(bytes).into(),
         false => blake3::Hasher::new().set_input_offset(offset as u64).update(bytes).finalize_non_root(),
@@ -145,22 +196,47 @@ fn hash_stripe(matrix: &Matrix, sources: &[&[u8]], offset: usize, pool: &BufferP
     // Rows that share their first neighbor read it from memory once.
     sparse_indices.sort_unstable_by_key(|&index| matrix.rows[index].first());
     for index in sparse_indices {
-        write_sparse_row(sparse_output, &sources, matrix.rows[index]);
+        write_sparse_row(sparse_output, sources, matrix.rows[index]);
         values[index] = hash_bytes(sparse_output);
     }
     values
 }
 
-/// Returns the chaining values of the two subtrees over `stripes`, which are at least two.
-fn merge_halves(stripes: &[Vec<ChainingValue>], row: usize) -> [ChainingValue; 2] {
-    let (left, right) = stripes.split_at(stripes.len().next_power_of_two() / 2);
-    [left, right].map(|half| match half {
-        [stripe] => stripe[row],
-        _ => {
-            let [left, right] = merge_halves(half, row);
-            hazmat::merge_subtrees_non_root(&left, &right, Mode::Hash)
+/// The BLAKE3 subtrees over the stripes so far, largest first, each with one chaining value for each row.
+#[derive(Default)]
+struct SubtreeStack {
+    subtrees: Vec<Vec<ChainingValue>>,
+    stripe_count: usize,
+}
+
+impl SubtreeStack {
+    /// Two subtrees are merged only when a further stripe shows that their parent is not the root.
+    fn push_stripe(&mut self, values: Vec<ChainingValue>) {
+        while self.subtrees.len() > self.stripe_count.count_ones() as usize {
+            self.merge_last_subtrees(hazmat::merge_subtrees_non_root);
         }
-    })
+        self.subtrees.push(values);
+        self.stripe_count += 1;
+    }
+
+    fn merge_last_subtrees(&mut self, merge: fn(&ChainingValue, &ChainingValue, Mode) -> ChainingValue) {
+        let [.., left, right] = &mut self.subtrees[..] else { unreachable!("a merge has two subtrees") };
+        left.iter_mut().zip(right).for_each(|(left, right)| *left = merge(left, right, Mode::Hash));
+        self.subtrees.pop();
+    }
+
+    /// Returns the hash of each row. A sole stripe has the hashes already.
+    fn finish(mut self) -> Vec<[u8; 32]> {
+        while self.subtrees.len() > 2 {
+            self.merge_last_subtrees(hazmat::merge_subtrees_non_root);
+        }
+        if self.subtrees.len() == 2 {
+            self.merge_last_subtrees(|left, right, mode| {
+                hazmat::merge_subtrees_root(left, right, mode).into()
+            });
+        }
+        self.subtrees.pop().unwrap_or_default()
+    }
 }
 
 #[cfg(test)]

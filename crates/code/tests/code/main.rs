@@ -7,6 +7,7 @@ mod decoder;
 mod encoder;
 mod fixture;
 mod graph;
+mod hasher;
 mod layout;
 mod loss;
 mod manifest;

@@ -1,17 +1,18 @@
 //! Passes over the bodies of one epoch, which a node, an import and the check of an archive share.
 
 mod layout;
+mod samples;
 
 use std::sync::Arc;
 
 use cistern_code::{
-    BufferPool, DropletId, DropletSampler, EpochLayout, LayoutError, SliceEncoder, SliceId, SymbolBuilder,
-    VerifiedDroplet, hash_droplets,
+    BufferPool, DropletId, EpochLayout, LayoutError, SliceEncoder, SliceId, SymbolBuilder, VerifiedDroplet,
+    hash_droplets,
 };
-use cistern_protocol::{ConnectionId, Sample};
 use cistern_store::{Store, StoreError};
 
 pub(crate) use self::layout::{MAX_RESIDENT_HEADER_COUNT, read_layout};
+pub(crate) use self::samples::compare_samples;
 
 /// Verifies the bodies of an epoch and encodes droplets from them, with one hashing pass and one body in
 /// memory at a time.
@@ -70,21 +71,4 @@ pub(crate) fn write_slice(
         store.set_slice_id(slice)?;
     }
     store.write_slice_with_attachment(epoch, droplets, &hash_droplets(droplets))
-}
-
-/// Returns each sample's sender, and whether the sample matches `bodies`, which are all of the epoch's.
-pub(crate) fn compare_samples<Body: AsRef<[u8]>, E: From<LayoutError>>(
-    layout: Arc<EpochLayout>,
-    samples: &[Sample],
-    bodies: impl Iterator<Item = Result<Body, E>>,
-) -> Result<Vec<(ConnectionId, bool)>, E> {
-    let heights = layout.get_heights();
-    let requests =
-        samples.iter().map(|sample| (sample.droplet, sample.range.start as usize..sample.range.end as usize));
-    let mut sampler = DropletSampler::new(layout, requests)?;
-    for (height, body) in heights.zip(bodies) {
-        sampler.add_body(height, body?.as_ref())?;
-    }
-    let verdicts = samples.iter().zip(sampler.finish()?);
-    Ok(verdicts.map(|(sample, expected)| (sample.source, *sample.payload == *expected)).collect())
 }

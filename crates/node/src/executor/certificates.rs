@@ -139,16 +139,25 @@ pub(crate) fn run_store_job(store: &Store, job: CertificateJob) -> Option<Certif
             CertificateOutcome::Described { interval, description: describe_interval(store, interval) }
         }
         CertificateJob::Recover { interval, shard_sets } => {
-            let (mut liars, mut certificates) = (Vec::new(), BTreeMap::new());
+            let (mut valid_roots, mut liars, mut certificates) = (Vec::new(), Vec::new(), BTreeMap::new());
             let result = shard_sets.into_iter().try_for_each(|shard_set| {
                 match recover_bundle(store, interval, &shard_set) {
-                    Ok(recovered) => certificates.extend(recovered),
+                    Ok(None) => {}
+                    Ok(Some(recovered)) => {
+                        valid_roots.extend(shard_set.shards.first().map(CertificateShard::compute_root));
+                        certificates.extend(recovered);
+                    }
                     Err(JobError::Local(error)) => return Err(error),
                     Err(_) => liars.extend(blame_false_bundle(store, interval, shard_set)?),
                 }
                 Ok(())
             });
-            CertificateOutcome::Recovered { interval, liars, result: result.map(|()| certificates) }
+            CertificateOutcome::Recovered {
+                interval,
+                valid_roots,
+                liars,
+                result: result.map(|()| certificates),
+            }
         }
         CertificateJob::Cache { .. }
         | CertificateJob::Evict(_)
@@ -379,17 +388,17 @@ fn describe_interval(store: &Store, interval: u64) -> IntervalDescription {
     }
 }
 
-/// Returns the verified certificates of the bundle, or none if it has a height whose header is not stored.
+/// Returns the verified certificates of the bundle, or `None` if it has a height whose header is not stored.
 fn recover_bundle(
     store: &Store,
     interval: u64,
     shard_set: &ShardSet,
-) -> Result<BTreeMap<u64, Certificate>, JobError> {
+) -> Result<Option<BTreeMap<u64, Certificate>>, JobError> {
     let bundle = CertificateBundle::decode(interval, &shard_set.shards)
         .map_err(|error| JobError::Lie(error.to_string()))?;
     // The senders may be ahead of this node, so that is neither a lie nor a local fault.
     if bundle.certificates.keys().any(|&height| height >= store.get_next_height()) {
-        return Ok(BTreeMap::new());
+        return Ok(None);
     }
     let verify_bundle = || store.verify_certificates(&Vec::from_iter(bundle.certificates.clone()));
     let result = match shard_set.retention {
@@ -407,7 +416,7 @@ fn recover_bundle(
     // No summary lists a checkpoint or a handover, so a bundle with one would look like progress in every interval.
     let held = store.get_interval_summary(interval);
     let is_held = (bundle.get_heights() - held.raw_heights - held.coded_heights).is_empty();
-    Ok(if is_held { bundle.certificates } else { BTreeMap::new() })
+    Ok(Some(if is_held { bundle.certificates } else { BTreeMap::new() }))
 }
 
 /// Returns the liars. If manifest keys have signed the bundle, they are to blame, and the sources may have copied it.
@@ -477,7 +486,7 @@ mod tests {
             let bundle = CertificateBundle::encode(entries.into_iter().collect());
             let shards = (0..64).map(|index| bundle.create_shard(index)).collect();
             let shard_set = ShardSet { sources: Vec::new(), shards, retention: BundleRetention::Raw };
-            assert_eq!(recover_bundle(&store, 0, &shard_set).unwrap().len(), expected_count);
+            assert_eq!(recover_bundle(&store, 0, &shard_set).unwrap().unwrap().len(), expected_count);
         }
     }
 

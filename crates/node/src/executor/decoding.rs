@@ -263,9 +263,52 @@ impl DecodedSymbols {
         context: &Context,
         samples: &[Sample],
     ) -> Result<Vec<(ConnectionId, bool)>, HostError> {
-        let _permit = context.acquire_body_permit();
-        let bodies = self.layout.get_heights().map(|height| self.copy_body(height, &context.pool));
-        compare_samples(self.layout.clone(), samples, bodies)
+        let (_permit, pool) = (context.acquire_body_permit(), &context.pool);
+        let bodies = self.layout.get_heights().map(|height| self.copy_body(height, pool));
+        let read_range =
+            |height, offset, output: &mut [u8]| self.copy_body_range(height, offset, output, pool);
+        compare_samples(
+            self.layout.clone(),
+            samples,
+            context.options.decode_budget_bytes,
+            pool,
+            bodies,
+            read_range,
+        )
+    }
+
+    /// Fills `output` from `offset` in the body at `height`. That range must lie within one symbol.
+    fn copy_body_range(
+        &self,
+        height: u64,
+        offset: u64,
+        output: &mut [u8],
+        pool: &BufferPool,
+    ) -> Result<(), HostError> {
+        let piece = self.layout.list_pieces(height).find(|piece| piece.body_range.contains(&offset));
+        let piece = piece.ok_or(HostError::UndecodedBody { height })?;
+        let mut last_symbol = self.last_symbol.lock();
+        let symbol = self.load_cached_symbol(&mut last_symbol, height, piece.symbol, pool)?;
+        output.copy_from_slice(
+            &symbol[piece.data_range][(offset - piece.body_range.start) as usize..][..output.len()],
+        );
+        Ok(())
+    }
+
+    /// Returns the symbol `index`, which has a piece of the body at `height`, and leaves it in `last_symbol`.
+    fn load_cached_symbol<'a>(
+        &self,
+        last_symbol: &'a mut Option<VerifiedSymbol>,
+        height: u64,
+        index: SymbolIndex,
+        pool: &BufferPool,
+    ) -> Result<&'a VerifiedSymbol, HostError> {
+        let known = self.symbols.get(&index).ok_or(HostError::UndecodedBody { height })?;
+        let symbol = match last_symbol.take().filter(|symbol| symbol.get_index() == index) {
+            Some(symbol) => symbol,
+            None => self.load_symbol(known, pool)?,
+        };
+        Ok(last_symbol.insert(symbol))
     }
 
     /// Stores the bodies of the epoch that are not held raw.
@@ -316,12 +359,8 @@ impl DecodedSymbols {
         }
         let mut last_symbol = self.last_symbol.lock();
         Ok(self.layout.list_pieces(height).map(move |piece| {
-            let known = self.symbols.get(&piece.symbol).ok_or(HostError::UndecodedBody { height })?;
-            let symbol = match last_symbol.take().filter(|symbol| symbol.get_index() == piece.symbol) {
-                Some(symbol) => symbol,
-                None => self.load_symbol(known, pool)?,
-            };
-            Ok(OutputPiece::from_symbol(last_symbol.insert(symbol), piece.data_range, can_splice))
+            let symbol = self.load_cached_symbol(&mut last_symbol, height, piece.symbol, pool)?;
+            Ok(OutputPiece::from_symbol(symbol, piece.data_range, can_splice))
         }))
     }
 }

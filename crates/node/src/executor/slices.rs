@@ -46,5 +46,13 @@ pub(super) fn check_samples(
 ) -> Result<Vec<(ConnectionId, bool)>, HostError> {
     let layout = context.load_layout(epoch)?;
     let bodies = layout.get_heights().map(|height| context.read_exclusive_body(height));
-    compare_samples(layout, samples, bodies)
+    let read_range = |height, offset, output: &mut [u8]| {
+        if context.store.read_unchecked_body_range(height, offset, output).is_none() {
+            output.copy_from_slice(
+                &context.read_exclusive_body(height)?.as_ref()[offset as usize..][..output.len()],
+            );
+        }
+        Ok(())
+    };
+    compare_samples(layout, samples, context.options.decode_budget_bytes, &context.pool, bodies, read_range)
 }

@@ -5,8 +5,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cistern_code::BufferPool;
+use cistern_code::certificates::get_interval;
 use cistern_ledger::VerifiedBody;
 
+use super::certificates::{check_last_interval, list_certified_heights};
 use super::challenger::Challenger;
 use super::network::sync_headers;
 use super::tracker::Tracker;
@@ -77,22 +79,37 @@ pub fn check_archive(
             Ok(compare_samples::<_, ImportError>(
                 layout,
                 samples,
+                node.get_decode_budget_bytes(),
+                &pool,
                 bodies.map(|body| body.map(VerifiedBody::into_bytes)),
+                runs[&epoch].create_range_reader(),
             )?)
         }))?;
     }
     let heights = tracker.get_heights();
-    let mut unsaved_certificate_height = None;
-    if !heights.is_empty() && tracker.find_unsaved_epoch(&tracker.get_epochs()).is_none() {
-        let search = challenger.find_unsaved_certificate(&store, heights.clone(), config.stall_timeout);
-        unsaved_certificate_height = runtime.block_on(search);
-    }
     let uncertified_heights = reader.get_uncertified_heights();
     let end_height = if uncertified_heights.is_empty() { end_height } else { uncertified_heights.end };
+    let unscheduled_certificate_count = reader.get_unscheduled_count();
+    let mut unsaved_certificate_height = None;
+    if !heights.is_empty() && tracker.find_unsaved_epoch(&tracker.get_epochs()).is_none() {
+        let mut certified_heights = list_certified_heights(&store, heights.clone());
+        let search =
+            challenger.find_unsaved_certificate(&store, certified_heights.clone(), config.stall_timeout);
+        unsaved_certificate_height = runtime.block_on(search);
+        if let Some(interval) = unsaved_certificate_height.map(get_interval)
+            && interval == get_interval(store.get_next_height())
+        {
+            // The node that syncs the headers opens the same directory.
+            drop((reader, challenger));
+            drop(store);
+            unsaved_certificate_height =
+                runtime.block_on(check_last_interval(config, certified_heights.split_off(&interval)))?;
+        }
+    }
     Ok(ArchiveReport {
         check: tracker.finish()?,
         unsaved_certificate_height,
         unsealed_heights: heights.end..if has_ended { end_height } else { heights.end },
-        unscheduled_certificate_count: reader.get_unscheduled_count(),
+        unscheduled_certificate_count,
     })
 }

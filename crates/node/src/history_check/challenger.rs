@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use cistern_code::{BufferPool, EpochLayout};
 use cistern_protocol::{
-    Action, ChallengeProgress, ConnectionId, Event, Job, Now, Outcome, Protocol, Refusal, Sample, StoredState,
+    Action, ChallengeProgress, ConnectionId, Event, Job, Outcome, Protocol, Refusal, Sample, StoredState,
 };
 use cistern_store::Store;
 use rustc_hash::FxHashMap;
@@ -63,7 +63,9 @@ impl<'a> Challenger<'a> {
         let (mut best, mut layouts) = (ChallengeProgress::default(), FxHashMap::default());
         let (mut progress_at, mut counted_at) = (read_clocks(0).monotonic, Duration::ZERO);
         loop {
-            while let Some(action) = self.protocol.poll_action(read_clocks(0)) {
+            // A check can take seconds, so the peers get a turn after each one.
+            let mut has_checked = false;
+            while !has_checked && let Some(action) = self.protocol.poll_action(read_clocks(0)) {
                 let outcome = match self.run_network_action(action) {
                     Some(Job::MarkSaved(saved_epochs)) => {
                         for epoch in saved_epochs {
@@ -83,6 +85,7 @@ impl<'a> Challenger<'a> {
                             check_samples(epoch, self.load_layout(&mut layouts, epoch)?, &samples)?;
                         // The time to read an archive is no stall of the holders.
                         progress_at += read_clocks(0).monotonic - started_at;
+                        has_checked = true;
                         Outcome::SamplesChecked { epoch, result: Ok(verdicts) }
                     }
                     Some(Job::CompareTip { source, tip }) => {
@@ -109,7 +112,8 @@ impl<'a> Challenger<'a> {
                     return Ok(());
                 }
             }
-            for event in self.wait_for_events(now).await {
+            let deadline = if has_checked { now.monotonic } else { self.protocol.get_next_timeout() };
+            for event in self.wait_for_events(deadline.saturating_sub(now.monotonic)).await {
                 self.protocol.handle_event(read_clocks(0), event);
             }
         }
@@ -149,12 +153,12 @@ impl<'a> Challenger<'a> {
         None
     }
 
-    pub(super) async fn wait_for_events(&mut self, now: Now) -> Vec<Event> {
+    pub(super) async fn wait_for_events(&mut self, timeout: Duration) -> Vec<Event> {
         yield_now().await;
         tokio::select! {
             events = poll_fn(|context| self.transport.poll_events(context)) => events,
             Some(event) = self.seed_lookups.join_next() => event.into_iter().collect(),
-            () = sleep(self.protocol.get_next_timeout().saturating_sub(now.monotonic)) => Vec::new(),
+            () = sleep(timeout) => Vec::new(),
         }
     }
 }

@@ -96,6 +96,21 @@ impl BlockRun {
         })
     }
 
+    /// Returns a function that fills its third argument from a height and an offset in that body, without verifying it.
+    /// A height below the previous one searches from the first.
+    pub(crate) fn create_range_reader(&self) -> impl FnMut(u64, u64, &mut [u8]) -> Result<(), ImportError> {
+        let list_locations = || self.get_heights().zip(self.iter_locations()).peekable();
+        let (mut locations, mut reader) = (list_locations(), BodyReader::default());
+        move |height, offset, output| {
+            if locations.peek().is_none_or(|(next_height, _)| *next_height > height) {
+                locations = list_locations();
+            }
+            while locations.next_if(|(next_height, _)| *next_height < height).is_some() {}
+            let (_, location) = locations.peek().ok_or(LayoutError::MissingBody { height })?;
+            reader.read_body_range(location, offset, output)
+        }
+    }
+
     /// Verifies every body of the epoch of `layout` and encodes `droplets` from them. `read_other_body`
     /// supplies the bodies that are not in this run.
     pub fn encode_droplets(

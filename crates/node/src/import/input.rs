@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read, Seek};
 use std::os::fd::AsFd;
+use std::os::unix::fs::FileExt;
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -113,6 +114,21 @@ impl BodyReader {
             ),
         };
         body.map_err(|cause| location.input.describe_read_error(cause))
+    }
+
+    /// Fills `output` with unverified bytes from `offset` in the body at `location`.
+    pub(super) fn read_body_range(
+        &mut self,
+        location: &RecordLocation,
+        offset: u64,
+        output: &mut [u8],
+    ) -> Result<(), ImportError> {
+        let body_offset = location.offset + location.record_bytes - location.body_length;
+        let result = match &location.spooled_body {
+            Some(body) => body.read_range(offset, output),
+            None => self.open_input(&location.input)?.read_exact_at(output, body_offset + offset),
+        };
+        result.map_err(|cause| location.input.describe_read_error(cause))
     }
 
     fn open_input(&mut self, input: &Arc<ImportInput>) -> Result<&File, ImportError> {

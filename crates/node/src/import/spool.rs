@@ -82,6 +82,13 @@ impl SpooledBody {
         Some(Self::File { file: file.clone(), offset: offset + distance, byte_count })
     }
 
+    pub(super) fn read_range(&self, start: u64, output: &mut [u8]) -> io::Result<()> {
+        match self {
+            Self::Memory(bytes) => io::Read::read_exact(&mut &bytes[start as usize..], output),
+            Self::File { file, offset, .. } => file.read_exact_at(output, offset + start),
+        }
+    }
+
     pub(super) fn read_bytes(&self, pool: &BufferPool) -> io::Result<Bytes> {
         match self {
             Self::Memory(bytes) => Ok(bytes.clone()),

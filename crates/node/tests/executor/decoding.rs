@@ -265,6 +265,7 @@ fn raw_epoch_is_encoded_sampled_and_pruned() {
         source: ConnectionId(source),
         droplet,
         range: 100..164,
+        has_hashes: false,
         payload: response.into(),
     };
     let mut decoding_harness = Harness::with_headers(&chain);
@@ -284,6 +285,43 @@ fn raw_epoch_is_encoded_sampled_and_pruned() {
     harness.wait_until(|harness| harness.inventory.saved_epochs.contains(&0));
     assert!(matches!(harness.run_job(create_prune_job()), Outcome::Pruned { result: Ok(()), .. }));
     assert_eq!(harness.inventory.raw_heights.first(), Some(&(chain.epochs[1].first_height..BLOCK_COUNT)));
+}
+
+#[test]
+fn sample_of_a_copy_is_false_if_any_bit_of_its_slice_is() {
+    let chain = Chain::new();
+    let (droplet, offset) = (DropletId { slice: 6, slot: 3 }, 100);
+    let droplets = chain.encode_droplets(0, DropletId::list_slice(droplet.slice));
+    let true_slice = Vec::from_iter(droplets.iter().map(|(_, payload)| payload.to_vec()));
+    let mut forged_slice = true_slice.clone();
+    *forged_slice[11].last_mut().unwrap() ^= 1;
+    let chunk = cistern_code::DropletSample::new(true_slice[0].len() as u64, offset).unwrap();
+    let encode_sample = |hashed_slice: &[Vec<u8>], slot: usize| {
+        chunk.encode(&cistern_code::hash_droplets(hashed_slice), &true_slice[slot])
+    };
+    let responses = [
+        encode_sample(&true_slice, 3),
+        encode_sample(&forged_slice, 3),
+        encode_sample(&true_slice, 4),
+        vec![0],
+    ];
+    let create_sample = |(source, response): (u64, Vec<u8>)| Sample {
+        source: ConnectionId(source),
+        droplet,
+        range: offset..offset + 1,
+        has_hashes: true,
+        payload: response.into(),
+    };
+    let mut decoding_harness = Harness::with_headers(&chain);
+    decoding_harness.decode_epoch(&chain, 0, None);
+    for (mut harness, origin) in
+        [(Harness::with_blocks(&chain), BlockOrigin::Raw), (decoding_harness, BlockOrigin::Decoder(0))]
+    {
+        let samples = (0..).zip(responses.clone()).map(create_sample).collect();
+        let outcome = harness.run_job(Job::CheckSamples { epoch: 0, origin, samples });
+        let Outcome::SamplesChecked { result: Ok(verdicts), .. } = outcome else { panic!("{outcome:?}") };
+        assert_eq!(Vec::from_iter(verdicts.iter().map(|verdict| verdict.1)), [true, false, false, false]);
+    }
 }
 
 #[test]

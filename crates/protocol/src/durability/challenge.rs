@@ -1,7 +1,8 @@
 //! The samples of one raw epoch.
 //!
 //! A claim counts for nothing. A holder counts once this node has dialed it and has compared a random range
-//! of a random droplet with the raw epoch.
+//! of a random droplet with the raw epoch. A slice that was copied under manifest keys may differ from the true one in
+//! any single bit although its holder is honest, so its holder must also send the true hashes of all its droplets.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -37,11 +38,11 @@ pub(super) struct Challenge {
     pub symbol_bytes: Option<u64>,
     /// The holders whose sample has no verdict yet, with `None` for a sample that no longer counts.
     responders: BTreeMap<ConnectionId, Option<(PeerKey, Holder)>>,
-    /// The droplet and byte range that each slice is asked for. If each request drew its own, a peer with a
+    /// The droplet and byte offset that each slice is asked for. If each request drew its own, a peer with a
     /// small part of a slice could refuse or reconnect until it is asked for that part.
-    requests: BTreeMap<SliceId, Request>,
+    locations: BTreeMap<SliceId, (DropletId, u64)>,
     /// Those that no job has taken yet.
-    pub samples: Vec<Sample>,
+    samples: Vec<Sample>,
     pub checked_at: Duration,
     pub confirmed: VerifiedHolders,
 }
@@ -91,46 +92,62 @@ impl Challenge {
         actions: &mut Actions,
     ) {
         let Some(symbol_bytes) = self.symbol_bytes else { return };
-        let (epoch, sample_bytes) = (self.epoch, SAMPLE_BYTES.min(symbol_bytes));
-        // A reader has no bodies to compare a range with, so its samples carry a proof against the manifest.
-        let needs_proof = node.config.role == Role::Reader;
+        let sample_bytes = SAMPLE_BYTES.min(symbol_bytes);
         let claimants: Vec<_> = (fetcher.peers.iter())
             .filter(|&(source, peer)| self.needs_sample(peering, source, peer))
-            .filter(|&(source, _)| !needs_proof || peering.has_capability(source, DROPLET_SAMPLES_CAPABILITY))
-            .map(|(source, peer)| {
-                (source, peer.info.key, peer.announcement.slice, is_dialable(peering, peer))
+            .map(|(source, peer)| (source, peer, self.needs_hashes(node, peer)))
+            .filter(|&(source, _, needs_hashes)| {
+                !needs_hashes || peering.has_capability(source, DROPLET_SAMPLES_CAPABILITY)
+            })
+            .map(|(source, peer, needs_hashes)| {
+                (source, peer.info.key, peer.announcement.slice, is_dialable(peering, peer), needs_hashes)
             })
             .collect();
-        for (source, key, slice, is_dialable) in claimants {
+        for (source, key, slice, is_dialable, needs_hashes) in claimants {
             if !is_dialable {
                 peering.request_dial(node.now, key);
                 continue;
             }
-            let request = self.requests.entry(slice).or_insert_with(|| {
+            let location = *self.locations.entry(slice).or_insert_with(|| {
                 let droplet = DropletId { slice, slot: fetcher.rng.random_range(0..SLICE_DROPLET_COUNT) };
-                let start = fetcher.rng.random_range(0..=symbol_bytes - sample_bytes);
-                if needs_proof {
-                    return Request::DropletSample {
-                        epoch,
-                        droplet,
-                        offset: fetcher.rng.random_range(0..symbol_bytes),
-                    };
-                }
-                Request::DropletRange { epoch, droplet, range: start..start + sample_bytes }
+                (droplet, fetcher.rng.random_range(0..symbol_bytes))
             });
-            let byte_count = match *request {
-                Request::DropletSample { offset, .. } => {
-                    DropletSample::new(symbol_bytes, offset).map_or(0, |sample| sample.count_bytes())
-                }
-                _ => sample_bytes,
+            let byte_count = match needs_hashes {
+                true => DropletSample::new(symbol_bytes, location.1).map_or(0, |sample| sample.count_bytes()),
+                false => sample_bytes,
             };
-            let need = Need::new(Requester::Saving, Priority::Urgent, request.clone(), byte_count);
+            let request = self.create_request(location, symbol_bytes, needs_hashes);
+            let need = Need::new(Requester::Saving, Priority::Urgent, request, byte_count);
             fetcher.get_engine(node, actions).fetch_from(need, source);
+        }
+    }
+
+    /// A reader has no bodies to compare a range with, and checks the hashes against the manifest. A holder that denies
+    /// having copied its slice is a liar, like one that keeps only the droplet that it is asked for.
+    fn needs_hashes(&self, node: &NodeState, peer: &Peer) -> bool {
+        node.config.role == Role::Reader || peer.may_have_key_copy(self.epoch)
+    }
+
+    fn create_request(
+        &self,
+        (droplet, offset): (DropletId, u64),
+        symbol_bytes: u64,
+        needs_hashes: bool,
+    ) -> Request {
+        let end = symbol_bytes.min(offset + SAMPLE_BYTES);
+        match needs_hashes {
+            true => Request::DropletSample { epoch: self.epoch, droplet, offset },
+            false => Request::DropletRange {
+                epoch: self.epoch,
+                droplet,
+                range: end.saturating_sub(SAMPLE_BYTES)..end,
+            },
         }
     }
 
     pub(super) fn add_sample(
         &mut self,
+        node: &NodeState,
         peering: &Peering,
         peer: &Peer,
         pending: &PendingRequest,
@@ -142,19 +159,32 @@ impl Challenge {
             Request::DropletSample { droplet, offset, .. } => (droplet, offset..offset + 1),
             _ => return,
         };
+        let has_hashes = self.needs_hashes(node, peer);
         // A response to an earlier challenge is no sample of this one.
-        if self.requests.get(&droplet.slice) == Some(&pending.request)
+        if let Some((&location, symbol_bytes)) = self.locations.get(&droplet.slice).zip(self.symbol_bytes)
+            && self.create_request(location, symbol_bytes, has_hashes) == pending.request
             && let Entry::Vacant(entry) = self.responders.entry(source)
         {
             let holder = Holder { slice: droplet.slice, ..describe_claim(peering, peer) };
             entry.insert(is_current(peer, &holder).then_some((peer.info.key, holder)));
-            self.samples.push(Sample { source, droplet, range, payload });
+            self.samples.push(Sample { source, droplet, range, has_hashes, payload });
         }
     }
 
-    /// The sender of a false sample is banned or dropped, and so is not asked again.
-    pub(super) fn record_verdict(&mut self, source: ConnectionId, is_correct: bool) {
-        self.confirmed.extend(self.responders.remove(&source).flatten().filter(|_| is_correct));
+    pub(super) fn has_hashes(&self) -> bool {
+        self.samples.iter().any(|sample| sample.has_hashes)
+    }
+
+    /// Removes the samples for one job, which has those with droplet hashes only if `can_hash`.
+    pub(super) fn take_samples(&mut self, can_hash: bool) -> Vec<Sample> {
+        self.samples.extract_if(.., |sample| can_hash || !sample.has_hashes).collect()
+    }
+
+    /// The sender of a false sample is banned or dropped, and so is not asked again. Returns the slice of the sample.
+    pub(super) fn record_verdict(&mut self, source: ConnectionId, is_correct: bool) -> Option<SliceId> {
+        let responder = self.responders.remove(&source).flatten();
+        self.confirmed.extend(responder.filter(|_| is_correct));
+        responder.map(|(_, holder)| holder.slice)
     }
 
     /// Discards the samples of `peer` that its hello or announcement has invalidated.

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use cistern_code::Buffer;
+use cistern_code::statement::Refutation;
 
 use super::challenge::{CHALLENGE_TIMEOUT, Challenge};
 use super::tour::HolderTour;
@@ -12,6 +13,7 @@ use crate::fetch::{Peer, PendingRequest, Requester};
 use crate::peers::{Peering, TourProgress};
 use crate::saved_rule::{SavedRule, Tally, Verdict};
 use crate::state::blame::blame_false_droplet;
+use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
 use crate::state::holders::{MAX_CHALLENGE_DURATION, VerifiedHolders, describe_record, record_holders};
 use crate::state::node::NodeState;
@@ -62,6 +64,8 @@ pub(crate) struct Saver {
     challenges: BTreeMap<u64, Challenge>,
     /// The epochs for which a job runs. No challenge of theirs starts or expires meanwhile.
     running_epochs: BTreeSet<u64>,
+    /// The epoch and the start of the one job that encodes and hashes whole slices. No challenge expires meanwhile.
+    hashing_job: Option<(u64, Duration)>,
     /// Exists while an epoch needs a proof.
     tour: Option<HolderTour>,
     /// Epochs take turns, so that those that cannot be saved do not hold back the others.
@@ -187,6 +191,7 @@ impl Saver {
 
     pub(crate) fn handle_response(
         &mut self,
+        node: &NodeState,
         peering: &Peering,
         fetcher: &Fetcher,
         pending: &PendingRequest,
@@ -196,7 +201,7 @@ impl Saver {
             && let Some((challenge, peer)) =
                 self.challenges.get_mut(&epoch).zip(fetcher.peers.get(pending.connection))
         {
-            challenge.add_sample(peering, peer, pending, payload);
+            challenge.add_sample(node, peering, peer, pending, payload);
         }
     }
 
@@ -221,12 +226,21 @@ impl Saver {
         epoch: u64,
         result: Result<Vec<(ConnectionId, bool)>, LocalError>,
     ) {
+        let hashing_job = self.hashing_job.take_if(|(hashed_epoch, _)| *hashed_epoch == epoch);
+        if let Some((_, started_at)) = hashing_job {
+            let duration = node.get_time() - started_at;
+            self.challenges.values_mut().for_each(|challenge| challenge.extend_timeout(duration));
+        }
         let Some((challenge, verdicts)) = self.end_job(node, fetcher, epoch, result) else { return };
         for (source, is_correct) in verdicts {
-            challenge.record_verdict(source, is_correct);
+            let slice = challenge.record_verdict(source, is_correct);
             if !is_correct {
                 let reason = format!("sent a false droplet sample (epoch {epoch})");
                 blame_false_droplet(node, peering, fetcher, actions, (source, epoch), None, reason);
+                // The visit of the sender may have ended, so its announcement no longer names the slice.
+                if let Some(slice) = slice.filter(|_| hashing_job.is_some()) {
+                    fetcher.blame.suspected_slice = Some(Refutation { epoch, slice });
+                }
             }
         }
         if challenge.exceeds_max_duration(node.get_time()) {
@@ -319,6 +333,19 @@ impl Saver {
                     .is_some()
         };
         let is_complete = !self.challenges.is_empty() && self.challenges.iter().all(are_samples_enough);
+        // Hashing costs several passes over the epoch, so a node defers it until it can give a proof. A check of an
+        // archive reports how many slices have passed, and a decoder stays open only while that number grows.
+        let is_urgent = |epoch| {
+            self.archived_epochs.is_some() || self.decoded_epoch.is_some_and(|decoded| decoded.epoch == epoch)
+        };
+        let hashable_epochs = (self.challenges.iter())
+            .filter(|&(epoch, challenge)| {
+                self.hashing_job.is_none()
+                    && challenge.has_hashes()
+                    && (is_urgent(*epoch) || are_samples_enough((epoch, challenge)))
+            })
+            .map(|(&epoch, _)| epoch);
+        let hashable_epochs = BTreeSet::from_iter(hashable_epochs);
         tour.is_complete = is_complete;
         if is_complete {
             tour.is_advancing = false;
@@ -336,17 +363,20 @@ impl Saver {
             let is_batch_due = (is_decoded || !tour.is_advancing)
                 && (!is_waiting || now >= challenge.checked_at + SAMPLE_BATCH_DELAY);
             let is_overdue = now >= challenge.checked_at + CHALLENGE_TIMEOUT / 3;
-            if (is_complete || is_batch_due || is_overdue)
-                && !challenge.samples.is_empty()
-                && self.running_epochs.insert(epoch)
-            {
+            if !(is_complete || is_batch_due || is_overdue) || self.running_epochs.contains(&epoch) {
+                continue;
+            }
+            let is_hashing = self.hashing_job.is_none() && hashable_epochs.contains(&epoch);
+            let samples = challenge.take_samples(is_hashing);
+            if !samples.is_empty() {
+                self.running_epochs.insert(epoch);
+                // A reader only looks the hashes up in a manifest.
+                if is_hashing && node.config.role != Role::Reader {
+                    self.hashing_job = Some((epoch, now));
+                }
                 challenge.checked_at = now;
                 let origin = if is_decoded { BlockOrigin::Decoder(epoch) } else { BlockOrigin::Raw };
-                actions.run_job(Job::CheckSamples {
-                    epoch,
-                    origin,
-                    samples: std::mem::take(&mut challenge.samples),
-                });
+                actions.run_job(Job::CheckSamples { epoch, origin, samples });
             }
         }
         self.tour = Some(tour);
@@ -358,7 +388,7 @@ impl Saver {
         let now = node.get_time();
         self.challenges.retain(|&epoch, _| node.get_proof(epoch).is_none());
         let is_expired = |epoch: &u64, challenge: &mut Challenge| {
-            challenge.has_expired(now) && !self.running_epochs.contains(epoch)
+            challenge.has_expired(now) && self.hashing_job.is_none() && !self.running_epochs.contains(epoch)
         };
         if let Some((epoch, _)) = self.challenges.extract_if(.., is_expired).last()
             && let Some(tour) = &mut self.tour

@@ -154,6 +154,11 @@ impl Peer {
         self.has_slice(epoch) && !self.is_temporary && !self.is_provisional()
     }
 
+    /// Whether the peer has declared that only manifest keys may vouch for its slice of `epoch`.
+    pub(crate) fn may_have_key_copy(&self, epoch: u64) -> bool {
+        self.key_claims.copied_epoch_end > epoch
+    }
+
     /// Whether the peer may still discard its slices.
     pub(crate) fn is_provisional(&self) -> bool {
         self.announcement.join_state == JoinState::Provisional

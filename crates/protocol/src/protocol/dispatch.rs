@@ -270,7 +270,7 @@ impl Protocol {
                     drain.handle_response(node, actions, &pending, Some(payload));
                 }
             }
-            (Requester::Saving, _) => self.saver.handle_response(peering, fetcher, &pending, payload),
+            (Requester::Saving, _) => self.saver.handle_response(node, peering, fetcher, &pending, payload),
             _ => self.rebuild.handle_response(fetcher, actions, &pending, payload),
         }
     }

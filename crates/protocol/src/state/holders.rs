@@ -227,7 +227,10 @@ pub(crate) fn record_rebuild(
         let peer = fetcher
             .peers
             .get(connection)
-            .filter(|peer| is_dialable(peering, peer) && is_permanent(peering, peer))?;
+            // One true droplet of a copy shows nothing of the other eleven, which only manifest keys vouch for.
+            .filter(|peer| {
+                is_dialable(peering, peer) && is_permanent(peering, peer) && !peer.may_have_key_copy(epoch)
+            })?;
         (peer.announcement.slice == droplet.slice).then(|| (peer.info.key, describe_claim(peering, peer)))
     });
     let holders = list_holders(node, peering, fetcher, epoch, &verified.collect());

@@ -158,9 +158,11 @@ pub enum CertificateOutcome {
     Verified { source: ConnectionId, request: Request, result: Result<CertificateResponse, JobError> },
     /// It omits what the store cannot read.
     Described { interval: u64, description: IntervalDescription },
-    /// The result has the certificates of the valid bundles. `liars` sent the shards of the others.
+    /// The result has the certificates of the valid bundles. `liars` sent the shards of false ones. A bundle that manifest
+    /// keys have signed, or whose headers are not stored, may be in neither `valid_roots` nor `liars`.
     Recovered {
         interval: u64,
+        valid_roots: Vec<BundleRoot>,
         liars: Vec<ConnectionId>,
         result: Result<BTreeMap<u64, Certificate>, LocalError>,
     },

@@ -149,7 +149,7 @@ pub enum Job {
     Read(ReadJob),
     /// Compute the symbol size of an epoch. Gives [`Outcome::SymbolSizeLoaded`].
     LoadSymbolSize(u64),
-    /// Compare responses to [`Request::DropletRange`] with an epoch. Gives [`Outcome::SamplesChecked`].
+    /// Compare the samples of holders with an epoch. Gives [`Outcome::SamplesChecked`].
     CheckSamples {
         /// The epoch's index.
         epoch: u64,
@@ -217,7 +217,7 @@ pub enum BlockOrigin {
     Cache(u64),
 }
 
-/// A holder's response to a [`Request::DropletRange`].
+/// A holder's response to a [`Request::DropletRange`] or a [`Request::DropletSample`].
 #[derive(Debug)]
 pub struct Sample {
     /// The sender.
@@ -226,6 +226,8 @@ pub struct Sample {
     pub droplet: DropletId,
     /// The byte offsets that were requested.
     pub range: Range<u64>,
+    /// Whether it answers a [`Request::DropletSample`], and is correct only if all droplet hashes of its slice are.
+    pub has_hashes: bool,
     /// The response.
     pub payload: Buffer,
 }

@@ -222,7 +222,7 @@ pub enum Request {
         /// The epoch's index.
         epoch: u64,
     },
-    /// An encoded `DropletSample`, which a manifest verifies. Only a peer with `DROPLET_SAMPLES_CAPABILITY` gets this.
+    /// An encoded `DropletSample`, which a manifest or the epoch verifies. Only a peer with `DROPLET_SAMPLES_CAPABILITY` gets this.
     DropletSample {
         /// The epoch's index.
         epoch: u64,

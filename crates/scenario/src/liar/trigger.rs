@@ -72,7 +72,8 @@ impl Liar {
             Some(
                 &(Request::Droplet { epoch, droplet }
                 | Request::ProvenDroplet { epoch, droplet, .. }
-                | Request::DropletRange { epoch, droplet, .. }),
+                | Request::DropletRange { epoch, droplet, .. }
+                | Request::DropletSample { epoch, droplet, .. }),
             ) => (Some(epoch), Some(droplet)),
             Some(Request::Headers { heights } | Request::Bodies { heights }) if behavior.epochs.is_some() => {
                 (self.graphs.find_epoch(heights.start), None)

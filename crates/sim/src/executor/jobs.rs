@@ -151,8 +151,12 @@ impl Executor {
                 let symbols = chain.get_epoch(epoch);
                 let result =
                     disk.and_then(|()| self.find_bodies(context, &symbols.summary.get_heights(), origin));
-                let check_sample = |Sample { source, droplet, range, payload }| {
-                    (source, Payload::from_buffer(&payload) == symbols.encode_sample(droplet, &range))
+                let check_sample = |Sample { source, droplet, range, has_hashes, payload }| {
+                    let expected = match has_hashes {
+                        true => symbols.encode_hashed_sample(droplet, range.start),
+                        false => Some(symbols.encode_sample(droplet, &range)),
+                    };
+                    (source, Some(Payload::from_buffer(&payload)) == expected)
                 };
                 Outcome::SamplesChecked {
                     epoch,

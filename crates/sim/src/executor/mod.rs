@@ -26,6 +26,8 @@ use crate::time::{MILLISECOND_NS, TimerQueue};
 const DECODE_BYTES_PER_NS: u64 = 3;
 const OUTPUT_BYTES_PER_NS: u64 = 6;
 const STORE_BYTES_PER_NS: u64 = 1;
+/// Encoding and hashing this many slices takes as long as decoding their epoch.
+const HASHED_SLICES_PER_PASS: u64 = 40;
 const SYNC_NS: u64 = 5 * MILLISECOND_NS;
 
 /// The jobs of one worker run in the order given, as on the real executor's threads.
@@ -146,6 +148,11 @@ fn estimate_cost(chain: &Chain, job: &Job) -> (Worker, u64) {
         Job::StoreSlice { origin: BlockOrigin::Decoder(_), .. }
         | Job::StoreRepairDroplets { .. }
         | Job::StoreDecodedBodies(_) => (Worker::Decode, SYNC_NS),
+        Job::CheckSamples { epoch, samples, .. } if samples.iter().any(|sample| sample.has_hashes) => {
+            let slice_count = samples.iter().filter(|sample| sample.has_hashes).count() as u64;
+            let pass_count = 2 + slice_count / HASHED_SLICES_PER_PASS;
+            (Worker::Slice, pass_count * get_epoch_bytes(epoch) / DECODE_BYTES_PER_NS)
+        }
         Job::StoreSlice { epoch, .. } | Job::CheckSamples { epoch, .. } => {
             (Worker::Slice, get_epoch_bytes(epoch) / DECODE_BYTES_PER_NS + SYNC_NS)
         }

@@ -179,7 +179,8 @@ impl Certificates {
                     Err(retry_at) => fetcher.requests.polls.pause_polls(Requester::Certificates, retry_at),
                 }
             }
-            CertificateOutcome::Recovered { interval, liars, result } => {
+            CertificateOutcome::Recovered { interval, valid_roots, liars, result } => {
+                self.shards.record_valid_bundles(interval, &valid_roots);
                 let certificates = result.iter().flatten();
                 self.fetched_bytes +=
                     certificates.map(|(_, certificate)| certificate.0.len() as u64).sum::<u64>();

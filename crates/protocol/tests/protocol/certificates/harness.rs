@@ -407,7 +407,8 @@ impl Harness {
             Action::Run(Job::Certificate(CertificateJob::Recover { interval, shard_sets }))
                 if self.finishes_recoveries =>
             {
-                let (mut liars, mut certificates) = (Vec::new(), BTreeMap::new());
+                let (mut valid_roots, mut liars, mut certificates) =
+                    (Vec::new(), Vec::new(), BTreeMap::new());
                 for shard_set in &shard_sets {
                     let bundle = CertificateBundle::decode(interval, &shard_set.shards).unwrap();
                     if bundle.certificates[&1].0[0] >= FORGED_VARIANT {
@@ -424,10 +425,12 @@ impl Harness {
                                 self.summary,
                             )])));
                         }
+                        valid_roots.push(bundle.get_root());
                         certificates.extend(bundle.certificates);
                     }
                 }
-                let outcome = CertificateOutcome::Recovered { interval, liars, result: Ok(certificates) };
+                let outcome =
+                    CertificateOutcome::Recovered { interval, valid_roots, liars, result: Ok(certificates) };
                 return (shard_sets[0].retention != BundleRetention::Shard).then(|| create_outcome(outcome));
             }
             Action::Run(Job::Certificate(CertificateJob::Describe(interval))) => {

@@ -142,6 +142,7 @@ fn larger_bundle_of_other_heights_does_not_meet_a_claim_of_shards() {
     let result = Ok(other.certificates);
     harness.events.push_back(create_outcome(CertificateOutcome::Recovered {
         interval: 0,
+        valid_roots: vec![],
         liars: vec![],
         result,
     }));
@@ -179,6 +180,22 @@ fn archived_certificate_is_saved_only_if_enough_peers_hold_it_raw_or_coded() {
         let mut harness = Harness::new(summary, false, &[peers]);
         harness.protocol.challenge_archived_epochs(0..1);
         harness.protocol.challenge_archived_certificates([(0, (1..=last_height).collect())].into());
+        assert_eq!(harness.run_for(RUN_TIME).protocol.find_unsaved_archived_certificate(), expected_height);
+    }
+}
+
+#[test]
+fn archived_certificate_is_saved_only_in_a_bundle_that_has_been_verified() {
+    // A decoding that never ends stands for one without a verdict, as for a false bundle that manifest keys have signed.
+    for (variant, finishes_recoveries, expected_height) in
+        [(0, true, None), (FORGED_VARIANT, true, Some(1)), (0, false, Some(1))]
+    {
+        let summary = IntervalSummary { raw_heights: HeightMask::from_iter([1]), ..Default::default() };
+        let mut harness =
+            Harness::new(summary, false, &[list_distinct_holders(&create_bundle(20, variant), 120)]);
+        harness.finishes_recoveries = finishes_recoveries;
+        harness.protocol.challenge_archived_epochs(0..1);
+        harness.protocol.challenge_archived_certificates([(0, (1..=20).collect())].into());
         assert_eq!(harness.run_for(RUN_TIME).protocol.find_unsaved_archived_certificate(), expected_height);
     }
 }
@@ -304,7 +321,12 @@ fn recovered_certificates_that_no_stream_needs_are_evicted_by_their_size() {
         harness.run_for(STEP);
         for interval in 0..4 {
             let result = Ok([(256 * interval + 1, Certificate(vec![0; certificate_bytes].into()))].into());
-            let outcome = CertificateOutcome::Recovered { interval, liars: Vec::new(), result };
+            let outcome = CertificateOutcome::Recovered {
+                interval,
+                valid_roots: Vec::new(),
+                liars: Vec::new(),
+                result,
+            };
             harness.protocol.handle_event(get_clocks(STEP), create_outcome(outcome));
         }
         let actions = std::iter::from_fn(|| harness.protocol.poll_action(get_clocks(2 * STEP)));
@@ -325,7 +347,12 @@ fn stream_keeps_fewer_intervals_of_large_certificates() {
         harness.run_for(STEP);
         for interval in 0..8 {
             let result = Ok([(256 * interval + 1, Certificate(vec![0; certificate_bytes].into()))].into());
-            let outcome = CertificateOutcome::Recovered { interval, liars: Vec::new(), result };
+            let outcome = CertificateOutcome::Recovered {
+                interval,
+                valid_roots: Vec::new(),
+                liars: Vec::new(),
+                result,
+            };
             harness.protocol.handle_event(get_clocks(STEP), create_outcome(outcome));
         }
         let actions = std::iter::from_fn(|| harness.protocol.poll_action(get_clocks(2 * STEP)));

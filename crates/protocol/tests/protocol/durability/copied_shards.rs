@@ -33,6 +33,7 @@ fn sender_of_a_false_shard_is_banned_only_if_it_claims_neither_a_copy_nor_a_sign
         assert!(harness.shard_request_count >= connections.len());
         harness.events.extend(connections.iter().copied().filter(|_| has_departed).map(Event::Disconnected));
         harness.events.push_back(create_outcome(CertificateOutcome::Recovered {
+            valid_roots: Vec::new(),
             interval: 0,
             liars: connections,
             result: Ok(Default::default()),

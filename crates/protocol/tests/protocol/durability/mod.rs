@@ -3,6 +3,7 @@
 mod alarms;
 mod consumers;
 mod copied_shards;
+mod copied_slices;
 mod drain;
 mod imports;
 mod join_state;

@@ -7,7 +7,10 @@ use std::time::Duration;
 
 use cistern_code::certificates::{CertificateBundle, IntervalSummary};
 use cistern_code::{DecodeEvent, DropletGraph, DropletId, SolveResult, SymbolIndex};
-use cistern_protocol::peers::{PeerRecord, PeeringMessage, TEMPORARY_PEERS_CAPABILITY};
+use cistern_protocol::peers::{
+    DROPLET_SAMPLES_CAPABILITY, MANIFEST_KEYS_CAPABILITY, PeerRecord, PeeringMessage,
+    TEMPORARY_PEERS_CAPABILITY,
+};
 use cistern_protocol::*;
 use ed25519_dalek::SigningKey;
 use rangemap::RangeSet;
@@ -39,6 +42,8 @@ pub enum Behavior {
     Slow,
     /// It serves droplets, and refuses bodies.
     WithholdsBodies,
+    /// It has copied a slice that differs in a few bits, which show only in the droplet hashes.
+    ForgedCopy,
 }
 
 pub struct Network {
@@ -62,6 +67,8 @@ pub struct Network {
     pub answers_pings: bool,
     /// How long a check of samples takes.
     pub check_delay: Duration,
+    /// When each check of samples with droplet hashes started.
+    pub hashing_times: Vec<Duration>,
     /// The time between two polls of the node.
     pub step: Duration,
     pub events: Vec<Event>,
@@ -138,6 +145,7 @@ impl Network {
             last_announcement: Announcement::default(),
             answers_pings: false,
             check_delay: Duration::ZERO,
+            hashing_times: Vec::new(),
             step: STEP,
             events: Vec::new(),
             last_window: None,
@@ -198,6 +206,21 @@ impl Network {
         self.events.extend(events.into_iter().chain([Event::Received { connection, message }]));
         self.behaviors.insert(connection, behavior);
         connection
+    }
+
+    /// Connects holders that declare their slices of all epochs to be copies under manifest keys.
+    pub fn add_copiers(&mut self, slices: Range<u32>, behavior: Behavior) -> &mut Self {
+        for slice in slices {
+            let first_index = self.events.len();
+            let connection = self.add_peer(slice, behavior, None, true, false);
+            let capabilities =
+                TEMPORARY_PEERS_CAPABILITY | MANIFEST_KEYS_CAPABILITY | DROPLET_SAMPLES_CAPABILITY;
+            set_capabilities(&mut self.events[first_index..], capabilities);
+            let claims = KeyClaims { copied_epoch_end: self.epoch_count, ..KeyClaims::default() };
+            let message = Message::Control(Control::KeyClaims(Box::new(claims)));
+            self.events.insert(self.events.len() - 1, Event::Received { connection, message });
+        }
+        self
     }
 
     pub fn add_holders(&mut self, slices: Range<u32>, behavior: Behavior) -> &mut Self {
@@ -336,6 +359,9 @@ impl Network {
             (Behavior::Slow, _) => (Duration::from_millis(250 * SYMBOL_BYTES), create_data(0)),
             (Behavior::Late(delay), _) => (delay, create_data(0)),
             (Behavior::Corrupt, _) => (STEP, create_data(1)),
+            (Behavior::ForgedCopy, _) => {
+                (STEP, create_data(matches!(request, Request::DropletSample { .. }).into()))
+            }
             (Behavior::Busy, _) => (STEP, create_refusal(Refusal::Busy { retry_after_ms: 0 })),
             (Behavior::Loaded, _) if id.is_background() => {
                 (STEP, create_refusal(Refusal::Busy { retry_after_ms: 2000 }))
@@ -361,6 +387,9 @@ impl Network {
         Some(match job {
             Job::LoadSymbolSize(epoch) => Outcome::SymbolSizeLoaded { epoch, result: Ok(SYMBOL_BYTES) },
             Job::CheckSamples { epoch, samples, .. } => {
+                if samples.iter().any(|sample| sample.has_hashes) {
+                    self.hashing_times.push(self.elapsed);
+                }
                 let verdicts = samples.iter().map(|sample| (sample.source, sample.payload[0] == 0));
                 let outcome = Outcome::SamplesChecked { epoch, result: Ok(verdicts.collect()) };
                 self.delayed_events.push((self.elapsed + self.check_delay, Event::Outcome(outcome)));
@@ -471,6 +500,7 @@ impl Network {
                 self.events.push(Event::Outcome(Outcome::Certificate(change)));
                 CertificateOutcome::Recovered {
                     interval,
+                    valid_roots: vec![bundle.get_root()],
                     liars: Vec::new(),
                     result: Ok(bundle.certificates.clone()),
                 }

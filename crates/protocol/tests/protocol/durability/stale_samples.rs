@@ -120,7 +120,12 @@ fn audit_counts_no_holder_that_was_banned_after_its_sample() {
         network.add_holders(0..6, Honest).protocol.request_audit(Some(0));
         assert_eq!(network.run_for(3).get_status().coverage.audit_count, 0);
         let (liars, result) = (vec![ConnectionId(1)], Ok(Default::default()));
-        let outcome = Outcome::Certificate(CertificateOutcome::Recovered { interval: 0, liars, result });
+        let outcome = Outcome::Certificate(CertificateOutcome::Recovered {
+            interval: 0,
+            valid_roots: Vec::new(),
+            liars,
+            result,
+        });
         network.events.extend(is_banned.then_some(Event::Outcome(outcome)));
         let status = network.run_for(10).get_status();
         assert_eq!(status.peering.banned_peer_count, is_banned.into());

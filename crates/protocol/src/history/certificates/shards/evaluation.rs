@@ -17,6 +17,15 @@ use crate::wire::message::{MAX_CERTIFICATE_PAYLOAD_BYTES, Request};
 const RAW_SOURCE_COUNT: usize = 3;
 
 impl Shards {
+    pub(in crate::history::certificates) fn record_valid_bundles(
+        &mut self,
+        interval: u64,
+        roots: &[BundleRoot],
+    ) {
+        let groups = self.find_fetch(interval).into_iter().flat_map(|fetch| &mut fetch.responses.groups);
+        groups.for_each(|(root, group)| group.is_verified |= roots.contains(root));
+    }
+
     /// Returns false if `fetch` has failed.
     pub(super) fn evaluate_fetch(
         &mut self,
@@ -87,7 +96,15 @@ impl Shards {
             Purpose::Archive => {
                 match responses.find_unsaved_heights(node, peering, fetcher, interval, fetch.needed_heights) {
                     heights if heights.is_empty() => _ = self.archived_heights.remove(&interval),
-                    heights => _ = self.archived_heights.insert(interval, heights),
+                    heights => {
+                        self.archived_heights.insert(interval, heights);
+                        // Holders may have copied their shards under a root that stolen manifest keys have signed.
+                        fetch.decode_bundles(
+                            fetcher,
+                            actions,
+                            select_bundles(fetch, heights, HeightMask::default()),
+                        )
+                    }
                 }
             }
             Purpose::Audit if find_unsupported_heights(node, peering, fetcher, fetch).is_empty() => {

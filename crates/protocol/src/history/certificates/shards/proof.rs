@@ -209,7 +209,7 @@ impl Responses {
         Vec::from_iter(group.map(|(root, _)| (root, BundleRetention::Shard)))
     }
 
-    /// Those of `heights` that the peers have saved neither coded nor raw.
+    /// Those of `heights` that the peers have saved neither in a verified bundle nor raw.
     pub(super) fn find_unsaved_heights(
         &self,
         node: &NodeState,
@@ -219,7 +219,8 @@ impl Responses {
         heights: HeightMask,
     ) -> HeightMask {
         let witnesses = self.list_witnesses(node, peering, fetcher, interval);
-        let saved_groups = self.list_saved_groups(&witnesses).into_iter();
+        let saved_groups =
+            self.list_saved_groups(&witnesses).into_iter().filter(|(_, group)| group.is_verified);
         let heights = saved_groups.fold(heights, |mask, (_, group)| mask - group.heights);
         let raw_holders = self.list_raw_holders(|raw_heights| (heights - raw_heights).is_empty());
         let is_saved_raw = witnesses.are_holders_sufficient(|source| raw_holders.contains(&source));

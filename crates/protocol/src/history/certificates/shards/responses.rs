@@ -55,6 +55,8 @@ pub(super) struct ShardGroup {
     /// The memory that `shards` take.
     pub(super) byte_count: u64,
     pub(super) usage: Usage,
+    /// Whether this fetch has decoded the bundle, and the headers have verified all of its certificates.
+    pub(super) is_verified: bool,
 }
 
 impl ShardGroup {
