@@ -63,6 +63,15 @@ differing block. A set in between that certifies only the continuation of an exp
 A chain of handovers cannot show that a block descends from the pin: forged validators can certify the pinned header too, and after a
 fork the true ones have certified both branches. Only the headers in between show it, so a proof carries them, up to 2^22.
 
+That left out who may certify a block above the pin: [retired validators could](bugs/pinned_proof_trusts_retired_validators.md). No header
+of the standard ledger commits to the validators in force, so only the headers since the last handover show that none came later.
+
+| Option | Result |
+| --- | --- |
+| Require a certificate of the pin | Retired keys sign that too. |
+| State the validators beside the pin | Short proofs, but published pins lack them, and they are a second value to get right. |
+| Start the link at the last handover | Chosen. It needs no new field, and costs the headers of one term. |
+
 ## Limits
 
 **A branch without the pin halts nothing.** The operator has declared that it is not the chain, so it cannot change what the node stores,

@@ -233,6 +233,11 @@ pub trait Ledger: Debug + Send + Sync {
     }
 }
 
+/// Returns whether the validators of `ledger` can change.
+pub fn allows_handovers(ledger: &dyn Ledger) -> bool {
+    ledger.get_initial_validators() != ValidatorState::default()
+}
+
 /// Returns the block interval from which a node derives its readiness and its timers: the least one, or half of the expected
 /// one if that is more. `ready` then holds while no 20 blocks take less than 20 such intervals.
 pub fn get_readiness_interval_ms(ledger: &dyn Ledger) -> u64 {

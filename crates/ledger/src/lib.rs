@@ -15,6 +15,7 @@ mod height_offset;
 mod ledger;
 mod pin_link;
 mod proof;
+mod proof_input;
 mod public_key;
 mod quorum;
 pub mod reference;
@@ -31,10 +32,11 @@ pub use error::{BodyError, ChainError, FormatError, QuorumError};
 pub use genesis::{CodingParameters, Genesis, GenesisError, GenesisFile};
 pub use height_offset::{BelowFirstHeight, HeightOffset};
 pub use ledger::{
-    Ledger, Validator, ValidatorSignature, ValidatorState, check_range, get_readiness_interval_ms,
+    Ledger, Validator, ValidatorSignature, ValidatorState, allows_handovers, check_range,
+    get_readiness_interval_ms,
 };
 pub use pin_link::{MAX_PIN_LINK_HEADER_COUNT, encode_pin_link_start, get_pin_link_heights};
-pub use proof::{ProofError, encode_proof_prefix, encode_proof_start, verify_proof};
+pub use proof::{ProofError, encode_proof_prefix, encode_proof_start, verify_proof, verify_proof_chunks};
 pub use quorum::{ValidatorKey, ValidatorSetError};
 pub use stream::{Parsed, RecordParser, RecordPrefix, parse_record, write_record};
 pub use test_chain::ChainParameters;

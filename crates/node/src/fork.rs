@@ -3,11 +3,11 @@
 mod certifiers;
 mod halt;
 
-use cistern_ledger::{BlockId, BlockPin, ChainError, HeaderBatch, Ledger};
+use cistern_ledger::{BlockId, BlockPin, ChainError, HeaderBatch, Ledger, allows_handovers};
 use cistern_protocol::peers::ForkEvidence;
 use cistern_store::{Store, StoreError};
 
-pub(crate) use self::certifiers::{Certifiers, allows_handovers, find_probe_height};
+pub(crate) use self::certifiers::{Certifiers, find_probe_height};
 use self::certifiers::{Signers, is_within_trusting_period, list_term_ends};
 pub use self::halt::{ClearedHalt, ForkError, clear_halt};
 pub(crate) use self::halt::{check_directory, prepare_directory};

@@ -31,6 +31,9 @@ use crate::output_config::OutputError;
 use crate::read_cache::ReadCache;
 use crate::stream_request::{BodyInfo, StreamError, StreamRequest};
 
+/// A proof prefix of up to this length needs no file.
+const PROOF_BUFFER_BYTES: usize = 1 << 20;
+
 /// The state of a node at one instant.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -255,6 +258,12 @@ impl NodeHandle {
             SpooledData::InMemory(cursor) => Ok(cursor.into_inner()),
             SpooledData::OnDisk(_) => unreachable!("no proof has more than usize::MAX bytes"),
         }
+    }
+
+    /// Like [`read_proof_prefix`](Self::read_proof_prefix), in an unnamed file of the data directory.
+    pub async fn open_proof_prefix(&self, height: u64) -> Result<impl std::io::Read + use<>, LocalError> {
+        let file = tempfile::spooled_tempfile_in(PROOF_BUFFER_BYTES, &self.data_directory);
+        Ok(self.write_proof_prefix(height, file).await?.file)
     }
 
     /// Like [`read_proof_prefix`](Self::read_proof_prefix), into the empty `file`.

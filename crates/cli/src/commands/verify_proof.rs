@@ -1,20 +1,17 @@
 //! `cistern verify-proof`.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Read};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use bytesize::ByteSize;
-use cistern_ledger::verify_proof;
+use cistern_ledger::verify_proof_chunks;
 
 use super::{write_output, write_report};
 use crate::genesis::read_genesis;
-use crate::input::read_bytes;
 use crate::paths::create_path_parser;
 
-/// The most bytes of a proof besides its body. That is over 40,000 handovers with 100 validators each.
-const MAX_HEADER_SIZE: ByteSize = ByteSize::mib(320);
+const CHUNK_BYTES: u64 = 1 << 20;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct ProofOptions {
@@ -37,15 +34,20 @@ pub(crate) struct ProofOptions {
 
 pub(crate) fn verify_proof_file(options: &ProofOptions) -> Result<()> {
     let (ledger, name) = (read_genesis(&options.genesis)?.ledger, options.proof.display());
-    let max_size = MAX_HEADER_SIZE + ByteSize(ledger.get_max_block_bytes());
-    let result = if options.proof.as_os_str() == "-" {
-        read_bytes(io::stdin(), max_size)
-    } else {
-        File::open(&options.proof).and_then(|file| read_bytes(file, max_size))
+    let describe_read_error = || format!("cannot read {name}");
+    let mut reader: Box<dyn Read> = match options.proof.as_os_str() == "-" {
+        true => Box::new(io::stdin()),
+        false => Box::new(File::open(&options.proof).with_context(describe_read_error)?),
     };
-    let bytes = result.with_context(|| format!("cannot read {name}"))?;
-    let record =
-        verify_proof(&*ledger, bytes.into()).with_context(|| format!("{name} is not a valid proof"))?;
+    let mut read_result = Ok(0);
+    let chunks = std::iter::from_fn(|| {
+        let mut chunk = Vec::new();
+        read_result = reader.by_ref().take(CHUNK_BYTES).read_to_end(&mut chunk);
+        matches!(read_result, Ok(1..)).then(|| chunk.into())
+    });
+    let result = verify_proof_chunks(&*ledger, chunks);
+    read_result.with_context(describe_read_error)?;
+    let record = result.with_context(|| format!("{name} is not a valid proof"))?;
     let (height, id) = (record.header.height, record.header.id);
     if let Some(expected_height) = crate::heights::parse_height("height", options.height)? {
         ensure!(

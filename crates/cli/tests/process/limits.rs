@@ -1,6 +1,6 @@
 //! Oversized input, and API clients that send or read slowly.
 
-use std::io::{BufRead, BufReader, Read, Write};
+use std::io::{BufRead, BufReader, Read, Seek, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::num::NonZeroU64;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -176,6 +176,21 @@ fn oversized_input_files_are_refused() {
     ] {
         run_expecting(&mut workspace.create_command(arguments), exit_code, cause);
     }
+}
+
+/// A verifier without a pin only parses the link, so any headers can fill it.
+#[test]
+fn proof_of_any_length_is_verified() {
+    const HEADER_COUNT: u32 = 8 << 20;
+    let workspace = Workspace::new(1);
+    let node = RunningNode::start(workspace.create_node_command("node --data-dir data"));
+    assert_eq!(node.post_blocks(workspace.chain.encode_records(0..1).to_vec()).0, 200);
+    let mut file = fs::File::create(workspace.get_path("proof")).unwrap();
+    let link_start = [&b"cistern/pin-link/v1"[..], &[0; 8], &HEADER_COUNT.to_le_bytes(), &[0; 32]].concat();
+    file.write_all(&link_start).unwrap();
+    file.seek_relative(44 * i64::from(HEADER_COUNT)).unwrap();
+    file.write_all(&node.get_bytes("/v1/blocks/0/proof")).unwrap();
+    run_expecting(&mut workspace.create_command("verify-proof --genesis genesis.toml proof"), 0, "");
 }
 
 #[test]

@@ -109,3 +109,29 @@ fn proof_authenticates_the_changes_of_its_block() {
     compact[power_offset] += 1;
     assert!(!verify_block(&records, &[0, 1, 2, 3]) && !verify_block(&records, &[0, 2, 3]));
 }
+
+/// The id does not cover the transition, so a link that hides a handover still ends at the pin.
+#[test]
+fn link_that_hides_a_handover_below_the_pin_is_refused() {
+    let (mut builder, _) = build_chain(&[60, 30, 10, 21]);
+    append_block(&mut builder, 0, None);
+    let (records, mut file) = (convert_chain(&builder), builder.get_genesis_file().clone());
+    file.pin = Some(format!("{}:{}", FIRST_HEIGHT + 2, records[2].header.id));
+    let ledger = file.build_genesis().unwrap().ledger;
+    let verify_block = |handover: &[u8]| {
+        let mut proof = encode_pin_link_start(&records[0].header, 4);
+        let compact = |height: usize| &records[height].header.compact[..];
+        proof.extend([compact(0), handover, compact(2), compact(3)].concat());
+        let prefixes =
+            [0, 1, 3].map(|height| (records[height].header.clone(), records[height].certificate.clone()));
+        proof.extend(encode_proof_prefix(&*ledger, &prefixes));
+        write_record(&*ledger, &records[3], &mut proof);
+        verify_proof(&*ledger, proof.into()).map(drop)
+    };
+    let handover = &records[1].header.compact[..];
+    assert_eq!(verify_block(handover), Ok(()));
+    // The section of the tag and four validators becomes one of changes.
+    let start = &handover[..handover.len() - (4 + 1 + 4 * 40)];
+    let error = verify_block(&[start, &11u32.to_le_bytes(), &[0; 11]].concat()).unwrap_err();
+    assert!(error.to_string().contains("not the one to next_validators_hash"), "{error}");
+}

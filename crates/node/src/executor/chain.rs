@@ -6,7 +6,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use cistern_code::Buffer;
 use cistern_ledger::{
-    BlockId, ChainCursor, ChainError, HeaderBatch, VerifiedBody, VerifiedHeaders, verify_batch,
+    BlockId, ChainCursor, ChainError, HeaderBatch, VerifiedBody, VerifiedHeaders, allows_handovers,
+    verify_batch,
 };
 use cistern_protocol::MAX_HEADERS_PER_REQUEST;
 use cistern_store::StoreError;
@@ -14,7 +15,7 @@ use cistern_store::StoreError;
 use super::Report;
 use super::block_error::BlockError;
 use super::context::Context;
-use crate::fork::{Branch, Certifiers, Fork, allows_handovers, find_probe_height};
+use crate::fork::{Branch, Certifiers, Fork, find_probe_height};
 
 /// The headers of a batch that the store lacks, starting at its first damaged header if the batch reaches back that far.
 pub(super) struct NewHeaders {

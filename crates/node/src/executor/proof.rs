@@ -2,7 +2,7 @@
 
 use std::io::{self, BufWriter, Seek, SeekFrom, Write};
 
-use cistern_ledger::{CHECKPOINT_INTERVAL, encode_pin_link_start, encode_proof_start, get_pin_link_heights};
+use cistern_ledger::{CHECKPOINT_INTERVAL, encode_pin_link_start, encode_proof_start};
 use cistern_protocol::LocalError;
 use tempfile::SpooledTempFile;
 use tokio::sync::oneshot;
@@ -59,9 +59,9 @@ fn describe_write_error(error: io::Error) -> LocalError {
     LocalError(format!("cannot buffer the proof in the data directory: {error}"))
 }
 
-/// Writes the headers between `height` and the pin of the genesis file, and returns the number of bytes.
+/// Writes the headers that link `height` and the pin of the genesis file, and returns the number of bytes.
 fn write_pin_link(context: &Context, height: u64, writer: &mut impl Write) -> Result<u64, LocalError> {
-    let (heights, mut byte_count) = (get_pin_link_heights(&*context.genesis.ledger, height), 0);
+    let (heights, mut byte_count) = (context.finish_job(context.store.read_pin_link_heights(height))?, 0);
     for start in heights.clone().step_by(CHECKPOINT_INTERVAL as usize) {
         let result = context.store.read_headers(start..heights.end.min(start + CHECKPOINT_INTERVAL));
         let (headers, mut bytes) = (result.or_else(|error| context.finish_job(Err(error)))?, Vec::new());

@@ -17,11 +17,6 @@ pub(crate) enum Certifiers {
     Unknown,
 }
 
-/// Whether the validators of `ledger` can change.
-pub(crate) fn allows_handovers(ledger: &dyn Ledger) -> bool {
-    ledger.get_initial_validators() != ValidatorState::default()
-}
-
 /// The validators that made a certificate of a conflicting branch.
 pub(super) struct Signers<'a> {
     /// The state against which the certificate is valid.

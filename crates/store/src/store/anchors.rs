@@ -18,38 +18,15 @@ use crate::error::{Result, StoreError};
 pub(super) struct HashLinks {
     /// Ancestors of anchors, by height.
     ancestor_ids: BTreeMap<u64, BlockId>,
-    /// A pin above the tip that descends from the tip.
-    pub(super) linked_pin: Option<BlockPin>,
+    /// The pins that are known to be on one chain with the stored headers.
+    pub(super) linked_pins: Vec<BlockPin>,
+    /// Those that the directory records.
+    pub(super) recorded_pins: Vec<BlockPin>,
 }
 
 impl Store {
     pub(super) fn iter_declared_blocks(&self) -> impl Iterator<Item = BlockPin> {
         self.iter_pins().chain(self.get_durable_tip())
-    }
-
-    /// Returns a pin above the tip of which the stored headers are not known to be ancestors. Nothing that the store holds
-    /// may be delivered or served until an append has shown that they are.
-    pub fn find_unlinked_pin(&self) -> Option<BlockPin> {
-        let is_above_durable_tip =
-            |pin: &BlockPin| self.get_durable_tip().is_none_or(|tip| pin.height > tip.height);
-        let pins = self
-            .genesis
-            .get_declarations()
-            .pin
-            .into_iter()
-            .chain(self.get_pin().filter(is_above_durable_tip));
-        let pin = pins.max_by_key(|pin| pin.height).filter(|pin| pin.height >= self.get_next_height())?;
-        (self.hash_links.lock().linked_pin != Some(pin)).then_some(pin)
-    }
-
-    /// Returns the unlinked pin if new headers up to `end_height` can have linked to no lower anchor.
-    pub(super) fn find_pin_linked_by(&self, end_height: u64) -> Option<BlockPin> {
-        self.find_unlinked_pin().filter(|pin| {
-            end_height > self.get_next_height()
-                && self
-                    .iter_declared_blocks()
-                    .all(|block| !(end_height - 1..pin.height).contains(&block.height))
-        })
     }
 
     /// Returns the heights that lack a header and are at or below an anchor.
@@ -61,19 +38,23 @@ impl Store {
         heights
     }
 
-    /// Returns the height of the lowest anchor through which headers can be stored. Stored headers end with a certificate, so
-    /// the end of an epoch counts only from the next checkpoint on.
+    /// Returns the height of the lowest anchor through which headers can be stored. Stored headers end with a certificate,
+    /// so a block below another anchor counts only from the next checkpoint on.
     pub fn find_anchor_height(&self) -> Option<u64> {
         let heights = self.get_anchored_heights().first()?.clone();
         let (start_height, next_height) = (heights.start, self.get_next_height());
         let checkpoint_height = start_height.next_multiple_of(CHECKPOINT_INTERVAL);
         let ancestor_height =
             self.hash_links.lock().ancestor_ids.range(start_height..).next().map(|entry| *entry.0);
-        (self.iter_declared_blocks().map(|block| block.height).filter(|&height| height >= next_height))
-            .chain((start_height < next_height).then(|| heights.end.min(next_height) - 1))
-            .chain(self.find_epoch(checkpoint_height).map(|epoch| epoch.last_height))
-            .chain(ancestor_height)
-            .min()
+        let min_declared_height = checkpoint_height.min(heights.end - 1).max(next_height);
+        (self
+            .iter_declared_blocks()
+            .map(|block| block.height)
+            .filter(|&height| height >= min_declared_height))
+        .chain((start_height < next_height).then(|| heights.end.min(next_height) - 1))
+        .chain(self.find_epoch(checkpoint_height).map(|epoch| epoch.last_height))
+        .chain(ancestor_height)
+        .min()
     }
 
     /// Returns, in ascending order, the anchors among `heights` and the last block of each run of intact headers.
@@ -149,8 +130,13 @@ impl Store {
             }
         }
         if let Some(&held) = known_blocks.iter().find(|block| get_id(block.height) != block.id) {
+            let is_pin_descendant = |pin: BlockPin| {
+                (held.height + 1..end_height).contains(&pin.height) && get_id(pin.height) == pin.id
+            };
             return Err(match self.find_unlinked_pin() {
-                Some(pin) if held.height < linked_end => self.describe_pin_conflict(pin, held),
+                Some(pin) if held.height < linked_end || is_pin_descendant(pin) => {
+                    self.describe_pin_conflict(pin, held)
+                }
                 _ => StoreError::HeaderConflict {
                     height: held.height,
                     stored: held.id,

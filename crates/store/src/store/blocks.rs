@@ -20,15 +20,14 @@ impl Store {
     /// from their start. The caller must have checked new and restored headers with [`link_headers`](Self::link_headers).
     pub fn append_headers(&self, headers: &VerifiedHeaders) -> Result<Vec<EpochSummary>> {
         self.directory.check_writable()?;
-        let linked_pin = self.find_pin_linked_by(headers.get_heights().end);
+        let linked_pins = self.list_pins_linked_by(headers.get_heights().end);
         let epochs = self.headers.append_headers(headers, |epochs| {
             self.check_surviving_data(headers, epochs)?;
             self.remove_stale_shards(headers.get_headers())?;
             self.remove_stale_epochs(epochs)
         })?;
-        if linked_pin.is_some() {
-            self.hash_links.lock().linked_pin = linked_pin;
-        }
+        self.mark_pins_linked(linked_pins);
+        self.link_stored_pins();
         // The headers are stored, so this must not fail the call. The next one tries again.
         if let Err(error) = self.raw.verify_surviving_bodies() {
             tracing::warn!("{error}");

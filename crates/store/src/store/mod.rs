@@ -18,6 +18,7 @@ mod losses;
 mod lost_tip;
 mod manifests;
 mod pins;
+mod proofs;
 mod provisional;
 mod recovery;
 mod refusals;
@@ -271,6 +272,7 @@ impl Store {
                 .superblock
                 .update_in_memory(|superblock| (superblock.required, superblock.suspect_epochs) = derived);
         }
+        store.load_linked_pins()?;
         // A store must open read-only and on a full disk too. A running node repeats this work.
         _ = store.recover_files();
         store.load_unchecked_slices()?;
@@ -282,6 +284,8 @@ impl Store {
         if let Err(error) = store.adopt_fork_evidence().and(store.link_detached_segments()) {
             tracing::warn!("{error}");
         }
+        store.link_stored_pins();
+        store.record_linked_pins();
         Ok(store)
     }
 
@@ -313,6 +317,7 @@ impl Store {
                 (verified_intervals, unknown_heights);
             superblock.advance_tip(&cursor);
         })?;
+        self.record_linked_pins();
         self.headers.certificates.save_summaries()
     }
 

@@ -1,9 +1,18 @@
-//! The pin and the halt of a directory, which its superblock records.
+//! The pin and the halt of a directory, which its superblock records, and the pins that its headers are linked to.
+//!
+//! ```text
+//! blobs/linked-pins   the pins that the chain through the durable tip was found to contain
+//! ```
+//!
+//! A pin whose header is damaged or lost cannot be checked again, so only that blob keeps the node in service.
 
 use cistern_ledger::BlockPin;
 
-use super::Store;
+use super::{Store, read_blob_value};
 use crate::error::{Result, StoreError, catch_damage};
+use crate::format;
+
+const LINKED_PINS_BLOB: &str = "linked-pins";
 
 impl Store {
     /// Returns the newest block whose header was ever synced.
@@ -18,7 +27,12 @@ impl Store {
 
     /// Replaces the pin and ends a halt, atomically and durably.
     pub fn set_pin(&self, pin: BlockPin) -> Result<()> {
-        self.update_superblock(|superblock| (superblock.pin, superblock.halt) = (Some(pin), None))
+        let is_held = self.get_halt() == Some(pin);
+        self.update_superblock(|superblock| (superblock.pin, superblock.halt) = (Some(pin), None))?;
+        self.mark_pins_linked(is_held.then_some(pin));
+        self.link_stored_pins();
+        self.record_linked_pins();
+        Ok(())
     }
 
     /// Returns the held block at the conflict that has halted the directory.
@@ -38,6 +52,73 @@ impl Store {
     /// Returns the higher of the pin of the genesis file and that of the directory.
     pub fn get_highest_pin(&self) -> Option<BlockPin> {
         self.iter_pins().max_by_key(|pin| pin.height)
+    }
+
+    /// Returns the highest pin that is not known to be on one chain with the stored headers: it is above the tip, or its header
+    /// is damaged and was never checked. Nothing that the store holds may be delivered or served until an append has linked it.
+    pub fn find_unlinked_pin(&self) -> Option<BlockPin> {
+        self.list_unlinked_pins().into_iter().max_by_key(|pin| pin.height)
+    }
+
+    fn list_unlinked_pins(&self) -> Vec<BlockPin> {
+        Vec::from_iter(self.iter_pins().filter(|pin| !self.hash_links.lock().linked_pins.contains(pin)))
+    }
+
+    /// Returns the unlinked pins above the tip if new headers up to `end_height` can have linked to no lower anchor.
+    pub(super) fn list_pins_linked_by(&self, end_height: u64) -> Vec<BlockPin> {
+        let (mut pins, next_height) = (self.list_unlinked_pins(), self.get_next_height());
+        pins.retain(|pin| {
+            (next_height + 1..=pin.height).contains(&end_height)
+                && self
+                    .iter_declared_blocks()
+                    .all(|block| !(end_height - 1..pin.height).contains(&block.height))
+        });
+        pins
+    }
+
+    pub(super) fn mark_pins_linked(&self, pins: impl IntoIterator<Item = BlockPin>) {
+        self.hash_links.lock().linked_pins.extend(pins);
+    }
+
+    /// Links the pins that equal an intact header or the durable tip. After a failed read, the next call tries again.
+    pub(super) fn link_stored_pins(&self) {
+        let is_held = |pin: &BlockPin| {
+            self.get_durable_tip() == Some(*pin)
+                || !self.get_damaged_header_heights().contains(&pin.height)
+                    && self.read_block_id(pin.height).is_ok_and(|id| id == Some(pin.id))
+        };
+        self.mark_pins_linked(Vec::from_iter(self.list_unlinked_pins().into_iter().filter(is_held)));
+    }
+
+    pub(super) fn load_linked_pins(&self) -> Result<()> {
+        let mut pins: Vec<BlockPin> = read_blob_value(&self.directory, LINKED_PINS_BLOB)?;
+        pins.retain(|pin| self.is_below_durable_end(pin));
+        let mut hash_links = self.hash_links.lock();
+        (hash_links.linked_pins, hash_links.recorded_pins) = (pins.clone(), pins);
+        Ok(())
+    }
+
+    /// Only the durable tip keeps the directory on the branch of a recorded pin.
+    fn is_below_durable_end(&self, pin: &BlockPin) -> bool {
+        self.get_durable_tip().is_some_and(|tip| pin.height <= tip.height)
+    }
+
+    /// Records the linked pins whose headers are durable. After a failed write, the next call tries again.
+    pub(super) fn record_linked_pins(&self) {
+        let (unlinked_pins, recorded_pins) =
+            (self.list_unlinked_pins(), self.hash_links.lock().recorded_pins.clone());
+        let is_durable = |pin: &BlockPin| {
+            recorded_pins.contains(pin)
+                || pin.height < self.get_next_height() && self.is_below_durable_end(pin)
+        };
+        let pins =
+            Vec::from_iter(self.iter_pins().filter(|pin| !unlinked_pins.contains(pin) && is_durable(pin)));
+        if self.directory.is_writable() && pins.iter().any(|pin| !recorded_pins.contains(pin)) {
+            match self.write_blob(LINKED_PINS_BLOB, &format::encode_value(&pins)) {
+                Ok(()) => self.hash_links.lock().recorded_pins = pins,
+                Err(error) => tracing::debug!(%error, "cannot record the linked pins"),
+            }
+        }
     }
 
     /// Fails with [`StoreError::PinConflict`] if the store has another block at the height of a pin.

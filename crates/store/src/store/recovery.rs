@@ -156,6 +156,7 @@ impl Store {
             faults.remove_file(&id);
             _ = catch_damage(recover(self, id.index)).inspect_err(|_| faults.insert_file(&id))?;
         }
+        self.link_stored_pins();
         self.superblock.repair_copies()?;
         let (durable_tip, header_count) =
             self.inspect_superblock(|superblock| (superblock.durable_tip, superblock.required_header_count));
@@ -164,6 +165,8 @@ impl Store {
         ignore_media_error(migrate::remove_old_records(&self.directory, needs_recent_ids))?;
         let intervals = self.headers.certificates.list_damaged_intervals();
         intervals.into_iter().try_for_each(|interval| self.salvage_certificates(interval))?;
-        self.find_sync_failure().map_or(Ok(()), |_| self.headers.sync())
+        self.find_sync_failure().map_or(Ok(()), |_| self.headers.sync())?;
+        // A header that was unreadable at the start may contradict a pin.
+        self.find_unlinked_pin().map_or(Ok(()), |_| self.check_pins())
     }
 }

@@ -17,6 +17,7 @@ mod media_errors;
 mod memory_file_system;
 mod migration;
 mod mounts;
+mod pins;
 mod records;
 mod slices;
 mod superblock;
