@@ -48,6 +48,13 @@ impl ClientOptions {
         self.fetch_bounded(path, MAX_BLOCK_SIZE)
     }
 
+    /// Like [`fetch`](Self::fetch), for a response of any length.
+    pub(crate) fn open_response(&self, path: &str) -> Result<impl Read + use<>> {
+        Ok(self
+            .send_request(path, Some(self.get_timeout()), |agent, url| agent.get(url).call())?
+            .into_reader())
+    }
+
     fn fetch_bounded(&self, path: &str, max_size: ByteSize) -> Result<Vec<u8>> {
         let body = self.send_request(path, Some(self.get_timeout()), |agent, url| agent.get(url).call())?;
         check_size(body.content_length().unwrap_or(0), max_size)

@@ -1,10 +1,12 @@
 //! `cistern get`, from a running node or from the network.
 
+use std::io::{self, Cursor, Read, Write};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use cistern_node::{NodeConfig, NodeHandle, NodeHooks, Role, StreamError};
+use cistern_protocol::Status;
 use futures_util::TryStreamExt;
 
 use super::status::explain_not_ready;
@@ -42,8 +44,10 @@ pub(crate) struct GetOptions {
 pub(crate) fn get_block(options: GetOptions, hooks: NodeHooks) -> Result<()> {
     let GetOptions { height, proof, client, network, data_dir } = options;
     if network.is_empty() {
-        let suffix = if proof { "/proof" } else { "" };
-        return write_output(&client.fetch_block(&format!("/v1/blocks/{height}{suffix}"))?);
+        return match proof {
+            true => write_stream(client.open_response(&format!("/v1/blocks/{height}/proof"))?),
+            false => write_output(&client.fetch_block(&format!("/v1/blocks/{height}"))?),
+        };
     }
     let directory = tempfile::tempdir().context("cannot create a temporary directory for the headers")?;
     let config =
@@ -51,24 +55,31 @@ pub(crate) fn get_block(options: GetOptions, hooks: NodeHooks) -> Result<()> {
     let height = cistern_ledger::HeightOffset::from_ledger(&*config.genesis.ledger).to_height(height)?;
     let runner = NodeRunner::new_client(NodeConfig { role: Role::Reader, ..config }, hooks);
     let timeout = client.get_timeout();
-    let bytes = runner.run_until(async |node| {
+    let output = runner.run_until(async |node| {
         wait_for_header(&node, height, timeout).await?;
         let result = tokio::time::timeout(timeout, read_block(&node, height, proof)).await;
-        let bytes = result.map_err(|_| {
+        let output = result.map_err(|_| {
             Unavailable(format!(
                 "the block at height {height} has not arrived within {timeout:?} (see --timeout-s)"
             ))
         })??;
         tracing::info!("{} downloaded", format_bytes(node.get_status().await?.downloaded_bytes));
-        Ok(bytes)
+        Ok(output)
     })?;
-    write_output(&bytes.context("a signal stopped the read")?)
+    write_stream(output.context("a signal stopped the read")?)
+}
+
+/// A proof grows with its distance from the pin and with the handovers, so it is never in memory whole.
+fn write_stream(mut reader: impl Read) -> Result<()> {
+    let mut output = io::stdout().lock();
+    let result = io::copy(&mut reader, &mut output).and_then(|_| output.flush());
+    result.context("cannot copy the response to standard output")
 }
 
 /// Waits for the headers through `height` and through the genesis file's pin. Each new one restarts `timeout`.
 async fn wait_for_header(node: &NodeHandle, height: u64, timeout: Duration) -> Result<()> {
     let pin_height = node.get_genesis().get_declarations().pin.map_or(0, |pin| pin.height);
-    let (mut header_height, mut progress_at) = (None, Instant::now());
+    let (mut previous_status, mut progress_at) = (Status::default(), Instant::now());
     loop {
         let status = node.get_status().await?.protocol;
         match status.header_height {
@@ -76,9 +87,7 @@ async fn wait_for_header(node: &NodeHandle, height: u64, timeout: Duration) -> R
             Some(tip_height) if status.ready && !status.is_checking_tips => {
                 bail!(StreamError::AboveTip { height, next_height: tip_height + 1 })
             }
-            _ if status.header_height != header_height => {
-                (header_height, progress_at) = (status.header_height, Instant::now())
-            }
+            _ if status.has_header_progress(&previous_status) => progress_at = Instant::now(),
             _ => {}
         }
         ensure!(
@@ -88,15 +97,19 @@ async fn wait_for_header(node: &NodeHandle, height: u64, timeout: Duration) -> R
                 explain_not_ready(&status)
             ))
         );
+        previous_status = status;
         tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 
-async fn read_block(node: &NodeHandle, height: u64, is_proof: bool) -> Result<Vec<u8>> {
+async fn read_block(node: &NodeHandle, height: u64, is_proof: bool) -> Result<Box<dyn Read>> {
     let read_record =
         async { node.open_stream(height, Some(height), false).await?.try_collect::<Vec<_>>().await };
     let pieces = read_record.await.map_err(|error| Unavailable(error.to_string()))?;
-    let mut bytes = if is_proof { node.read_proof_prefix(height).await? } else { Vec::new() };
-    pieces.iter().for_each(|piece| bytes.extend_from_slice(piece));
-    Ok(bytes)
+    let record = Cursor::new(pieces.concat());
+    Ok(if is_proof {
+        Box::new(node.open_proof_prefix(height).await?.chain(record))
+    } else {
+        Box::new(record)
+    })
 }

@@ -234,7 +234,7 @@ impl Monitor {
             return false;
         }
         let has_received_data =
-            status.header_height > previous.header_height || status.verified_bytes > previous.verified_bytes;
+            status.has_header_progress(previous) || status.verified_bytes > previous.verified_bytes;
         self.has_prefix_grown(status) || (has_received_data && status.unavailable_height.is_none())
     }
 

@@ -17,7 +17,7 @@ use crate::support::{Process, RunningNode, Workspace, run_expecting, wait_until}
 const FIRST_HEIGHT: u64 = 5000;
 
 /// Answers each request with what `respond` returns for its target, or closes the connection for `None`.
-fn start_server(respond: impl Fn(&str) -> Option<Value> + Send + 'static) -> SocketAddr {
+pub(crate) fn start_server(respond: impl Fn(&str) -> Option<Value> + Send + 'static) -> SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
     std::thread::spawn(move || {
@@ -34,14 +34,14 @@ fn start_server(respond: impl Fn(&str) -> Option<Value> + Send + 'static) -> Soc
     address
 }
 
-struct MockChain {
-    builder: ChainBuilder,
+pub(crate) struct MockChain {
+    pub(crate) builder: ChainBuilder,
     is_running: bool,
 }
 
 impl MockChain {
     /// Appends blocks up to `last_height`. Every second one changes the power of one of 120 validators.
-    fn extend_chain(&mut self, last_height: u64) {
+    pub(crate) fn extend_chain(&mut self, last_height: u64) {
         for height in self.builder.get_next_height()..=last_height {
             let mut powers = [1000; 120];
             powers[height as usize / 2 % 120] += height / 2;
@@ -53,7 +53,7 @@ impl MockChain {
         }
     }
 
-    fn get_result(&self, target: &str) -> Result<Value, SourceError> {
+    pub(crate) fn get_result(&self, target: &str) -> Result<Value, SourceError> {
         let get_number = |name: &str| {
             target.split(['?', '&']).find_map(|entry| entry.strip_prefix(name)?.parse::<u64>().ok())
         };
@@ -88,7 +88,7 @@ impl MockChain {
 }
 
 /// Serves a chain up to `last_height`, and writes its genesis file as `comet.toml`.
-fn start_chain(workspace: &Workspace, last_height: u64) -> (Arc<Mutex<MockChain>>, SocketAddr) {
+pub(crate) fn start_chain(workspace: &Workspace, last_height: u64) -> (Arc<Mutex<MockChain>>, SocketAddr) {
     let chain = Arc::new(Mutex::new(MockChain {
         builder: ChainBuilder::new(FIRST_HEIGHT, &[1000; 120]),
         is_running: true,
@@ -118,14 +118,14 @@ fn write_genesis(workspace: &Workspace, source: SocketAddr) {
     workspace.write_file("comet.toml", text);
 }
 
-fn start_node(workspace: &Workspace, flags: &str) -> RunningNode {
+pub(crate) fn start_node(workspace: &Workspace, flags: &str) -> RunningNode {
     RunningNode::start(
         workspace
             .create_node_command(&format!("node --genesis comet.toml --cometbft-rpc 127.0.0.1:0 {flags}")),
     )
 }
 
-fn create_feed_command(
+pub(crate) fn create_feed_command(
     workspace: &Workspace,
     source: SocketAddr,
     node: &RunningNode,
@@ -363,6 +363,17 @@ fn genesis_has_the_fewest_symbols_that_fit_the_cap() {
             "{size}: {text}"
         );
     }
+}
+
+#[test]
+fn genesis_ignores_a_halt_of_the_chain() {
+    let workspace = Workspace::new(0);
+    let (chain, source) = start_chain(&workspace, 5010);
+    chain.lock().unwrap().builder.append_block(6_000_000, Vec::new(), None);
+    write_genesis(&workspace, source);
+    assert!(
+        String::from_utf8(workspace.read_file("comet.toml")).unwrap().contains("block_interval_ms = 1000\n")
+    );
 }
 
 /// The fork is from 1970, and a later handover has reordered the validators.

@@ -6,6 +6,7 @@ mod census;
 mod certificate_schedule;
 mod certificates;
 mod cometbft;
+mod cometbft_feed;
 mod compatibility;
 mod completions;
 mod config;

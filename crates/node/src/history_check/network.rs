@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use cistern_code::{DropletSample, EpochLayout};
 use cistern_protocol::coverage::CoverageReport;
-use cistern_protocol::{ChallengeProgress, Role, SUBNET_CAP_CAUSE, Sample};
+use cistern_protocol::{ChallengeProgress, Role, SUBNET_CAP_CAUSE, Sample, Status};
 use cistern_store::Store;
 use rangemap::RangeSet;
 use tokio::time::sleep;
@@ -120,12 +120,12 @@ pub(super) async fn sync_headers(
 }
 
 async fn wait_for_headers(node: &NodeHandle, end_epoch: u64, timeout: Duration) -> Result<(), CheckError> {
-    let (mut header_height, mut progress_at) = (None, Instant::now());
+    let (mut previous_status, mut progress_at) = (Status::default(), Instant::now());
     loop {
         let status = node.get_status().await?.protocol;
         if status.sealed_epoch_count >= end_epoch || status.ready && !status.is_checking_tips {
             return Ok(());
-        } else if std::mem::replace(&mut header_height, status.header_height) != header_height {
+        } else if status.has_header_progress(&previous_status) {
             progress_at = Instant::now();
         } else if progress_at.elapsed() >= timeout {
             let cause = status.peering.last_seed_error.or(status.not_ready_reason).unwrap_or_default();
@@ -134,6 +134,7 @@ async fn wait_for_headers(node: &NodeHandle, end_epoch: u64, timeout: Duration) 
                 status.sealed_epoch_count
             )));
         }
+        previous_status = status;
         sleep(POLL_INTERVAL).await;
     }
 }

@@ -81,6 +81,7 @@ impl Protocol {
                 }
             }),
             header_height: local.get_tip().map(|tip| tip.height),
+            anchor_height: inventory.anchor_height,
             delivered_height: next_delivered_height.checked_sub(1),
             held_height: local.get_first_unheld_height().checked_sub(1),
             saved_height: local.get_heights(saved_epoch_count).start.checked_sub(1),

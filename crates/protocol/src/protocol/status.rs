@@ -31,6 +31,9 @@ pub struct Status {
     pub not_ready_reason: Option<String>,
     /// The newest certified header.
     pub header_height: Option<u64>,
+    /// The pinned or previously stored block that missing headers must link to first. It falls as peers supply its ancestors.
+    #[serde(default)]
+    pub anchor_height: Option<u64>,
     /// The last block written to the output or, with no output, the end of the gapless prefix held.
     /// Blocks below the first height of the output count as written.
     pub delivered_height: Option<u64>,
@@ -118,4 +121,28 @@ pub struct Status {
     /// Connections, bans and reachability.
     #[serde(flatten)]
     pub peering: PeeringStatus,
+}
+
+impl Status {
+    /// Returns whether header sync has advanced since `previous`: the tip rose, the anchor fell, or restored headers have
+    /// passed it. Only verified headers change either height.
+    pub fn has_header_progress(&self, previous: &Self) -> bool {
+        self.header_height > previous.header_height || self.anchor_height != previous.anchor_height
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn falling_anchor_is_header_progress() {
+        let create_status =
+            |header_height, anchor_height| Status { header_height, anchor_height, ..Status::default() };
+        let previous = create_status(Some(256), Some(9000));
+        assert!(create_status(Some(256), Some(8192)).has_header_progress(&previous));
+        assert!(create_status(Some(512), Some(9000)).has_header_progress(&previous));
+        assert!(!create_status(Some(256), Some(9000)).has_header_progress(&previous));
+        assert!(!create_status(Some(0), Some(9000)).has_header_progress(&previous));
+    }
 }

@@ -8,7 +8,8 @@ use cistern_node::NodeStatus;
 use serde::Deserialize;
 use ureq::http::StatusCode;
 
-use super::{BATCH_BYTES, Backoff, SourceOptions};
+use super::retry::{Backoff, RetryingSource};
+use super::{BATCH_BYTES, SourceOptions};
 use crate::client::ClientOptions;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -73,7 +74,33 @@ struct Feed<'a> {
     /// The source has pruned the blocks below this, so the node must get those that it lacks from its peers.
     lowest_height: u64,
     converter: Option<Converter>,
-    posted_at: Option<Instant>,
+    /// When the node last said where it stands. `None` if its status must be read.
+    updated_at: Option<Instant>,
+    /// Whether the last POST got 409, so that `next_height` may follow headers that are only staged below a pin.
+    is_staging: bool,
+    /// Whether the last POST has made `--until-height` durable, and the node needs no earlier block.
+    is_confirmed: bool,
+    batch_limit: BatchLimit,
+}
+
+/// Keeps batches below the node's `--api-request-limit`, which only a 413 reveals.
+struct BatchLimit {
+    max_block_count: u64,
+    refused_bytes: usize,
+}
+
+impl BatchLimit {
+    /// Returns whether a smaller batch exists.
+    fn record_refusal(&mut self, block_count: u64, byte_count: usize) -> bool {
+        (self.max_block_count, self.refused_bytes) = (block_count / 2, byte_count);
+        block_count > 1
+    }
+
+    fn record_success(&mut self, block_count: u64, byte_count: usize) {
+        if byte_count <= self.refused_bytes / 4 {
+            self.max_block_count = self.max_block_count.max(2 * block_count);
+        }
+    }
 }
 
 pub(super) fn feed_node(options: &FeedOptions) -> Result<()> {
@@ -85,21 +112,26 @@ pub(super) fn feed_node(options: &FeedOptions) -> Result<()> {
         next_height: 0,
         lowest_height: 0,
         converter: None,
-        posted_at: None,
+        updated_at: None,
+        is_staging: false,
+        is_confirmed: false,
+        batch_limit: BatchLimit { max_block_count: u64::MAX, refused_bytes: 0 },
     };
     let (mut backoff, mut logged_at) = (Backoff::default(), Instant::now());
-    while feed.posted_at.is_none() || feed.next_height < feed.end_height {
+    while !feed.is_confirmed {
         match feed.post_batch() {
             Ok(()) => backoff = Backoff::default(),
             Err(Failure::Fatal(error)) => return Err(error),
-            Err(Failure::Transient(error)) => {
-                feed.posted_at = None;
-                backoff.wait_after_failure(&format!("{error:#}"));
-            }
+            Err(Failure::Transient(error)) => _ = backoff.wait_after_failure(&format!("{error:#}")),
         }
-        if feed.posted_at.is_some() && logged_at.elapsed() >= LOG_INTERVAL {
+        if feed.updated_at.is_some() && logged_at.elapsed() >= LOG_INTERVAL {
             logged_at = Instant::now();
-            tracing::info!("the node needs height {} next", feed.next_height);
+            let cause = if feed.is_staging {
+                "; below its pin, it stores no block until the headers reach that"
+            } else {
+                ""
+            };
+            tracing::info!("the node needs height {} next{cause}", feed.next_height);
         }
     }
     tracing::info!("the node has confirmed height {}", feed.end_height - 1);
@@ -112,32 +144,46 @@ impl Feed<'_> {
             .context("the status is not that of a Cistern node")
     }
 
+    fn load_node_position(&mut self) -> Result<(), Failure> {
+        let NodeStatus { first_height, protocol: status, .. } = self.fetch_status()?;
+        if first_height == 0 || self.end_height <= first_height {
+            return Err(Failure::Fatal(anyhow!(
+                "the node's chain starts at height {first_height}; expected a CometBFT chain that reaches --until-height"
+            )));
+        }
+        // A node behind its pin reports no height. The reply to its anchor's block says which one it needs.
+        let height = status.held_height.or(status.anchor_height.filter(|_| status.header_height.is_none()));
+        self.next_height = height.map_or(first_height, |height| height + 1).max(self.lowest_height);
+        (self.first_height, self.is_staging) = (first_height, false);
+        Ok(())
+    }
+
     /// Posts the next blocks, or else waits for one.
     fn post_batch(&mut self) -> Result<(), Failure> {
-        let end_height = self.end_height.min(self.source.fetch_latest_height()? + 1);
-        if self.posted_at.is_none() {
-            let status = self.fetch_status()?;
-            self.first_height = status.first_height;
-            self.next_height = status
-                .protocol
-                .held_height
-                .map_or(0, |height| height + 1)
-                .max(self.lowest_height)
-                .max(self.first_height);
-            if self.first_height == 0 || self.end_height <= self.first_height {
-                return Err(Failure::Fatal(anyhow!(
-                    "the node's chain starts at height {}; expected a CometBFT chain that reaches --until-height",
-                    self.first_height
-                )));
-            }
+        let source_end_height = self.source.fetch_latest_height()? + 1;
+        if self.updated_at.is_none() {
+            self.load_node_position()?;
         }
-        let is_confirmed = self.posted_at.is_some_and(|time| time.elapsed() < RECHECK_INTERVAL);
-        if end_height <= self.first_height || self.next_height >= end_height && is_confirmed {
+        // Staged blocks are stored only once later ones have linked them to the pin.
+        let needs_link = self.is_staging && self.next_height >= self.end_height;
+        let goal_height = if needs_link { u64::MAX } else { self.end_height };
+        let end_height = goal_height.min(source_end_height);
+        let is_recent = self.updated_at.is_some_and(|time| time.elapsed() < RECHECK_INTERVAL);
+        // Only the reply to a POST says that blocks are durable, so the last one is repeated if the node has them all. It is
+        // never an earlier one, as a stale source would suggest: the node would then ask for all pruned blocks after it.
+        let start_height = match self.next_height {
+            height if height < end_height => height,
+            height if height >= goal_height => goal_height - 1,
+            height if !is_recent && height > self.first_height => height - 1,
+            height => height,
+        };
+        if start_height >= end_height {
+            // While the source is behind the node, only the status can show a loss.
+            self.updated_at = self.updated_at.map_or(Some(Instant::now()), |time| is_recent.then_some(time));
             std::thread::sleep(POLL_INTERVAL);
             return Ok(());
         }
-        // Only the reply to a POST says that blocks are durable, so the last one is repeated if the node has them all.
-        let start_height = self.next_height.min(end_height - 1);
+        let end_height = end_height.min(start_height.saturating_add(self.batch_limit.max_block_count));
         match self.convert_blocks(start_height, end_height) {
             Ok((converter, records)) => self.post_records(start_height, converter, &records),
             Err(error) => self.handle_source_error(error),
@@ -150,14 +196,15 @@ impl Feed<'_> {
         start_height: u64,
         end_height: u64,
     ) -> Result<(Converter, Vec<u8>), SourceError> {
+        let source = RetryingSource(&self.source);
         let converter = self.converter.take().filter(|converter| converter.get_next_height() == start_height);
         let mut converter = match converter.or_else(|| self.resume_converter(start_height)) {
             Some(converter) => converter,
             // The node's headers are missing, damaged, or only staged below a pin.
-            None => Converter::start(&self.source, self.first_height, start_height)?,
+            None => Converter::start(&source, self.first_height, start_height)?,
         };
         let mut records = Vec::new();
-        converter.write_records(&self.source, end_height, (BATCH_BYTES, true), &mut records)?;
+        converter.write_records(&source, end_height, (BATCH_BYTES, true), &mut records)?;
         Ok((converter, records))
     }
 
@@ -167,21 +214,30 @@ impl Feed<'_> {
         converter: Converter,
         records: &[u8],
     ) -> Result<(), Failure> {
+        let (heights, updated_at) = (start_height..converter.get_next_height(), self.updated_at.take());
         let (status_code, reply): (_, PostReply) = self.node.post_bytes("/v1/blocks", records)?;
-        let error = anyhow!(
-            "the node refused heights {start_height}..{}: {}",
-            converter.get_next_height(),
-            reply.error.unwrap_or_default()
-        );
+        let error = anyhow!("the node refused heights {heights:?}: {}", reply.error.unwrap_or_default());
+        let block_count = heights.end - heights.start;
         self.next_height = match (status_code, reply.next_height) {
             (StatusCode::OK | StatusCode::CONFLICT, Some(height)) if height >= self.lowest_height => height,
-            (StatusCode::OK, Some(_)) => converter.get_next_height(),
+            (StatusCode::OK, Some(_)) => heights.end,
+            (StatusCode::PAYLOAD_TOO_LARGE, _)
+                if self.batch_limit.record_refusal(block_count, records.len()) =>
+            {
+                self.updated_at = updated_at;
+                return Ok(());
+            }
             (StatusCode::BAD_REQUEST | StatusCode::FORBIDDEN | StatusCode::PAYLOAD_TOO_LARGE, _) => {
                 return Err(Failure::Fatal(error));
             }
             _ => return Err(Failure::Transient(error)),
         };
-        (self.converter, self.posted_at) = (Some(converter), Some(Instant::now()));
+        self.batch_limit.record_success(block_count, records.len());
+        self.is_staging = status_code == StatusCode::CONFLICT;
+        self.is_confirmed = !self.is_staging
+            && heights.contains(&(self.end_height - 1))
+            && self.next_height >= self.end_height;
+        (self.converter, self.updated_at) = (Some(converter), Some(Instant::now()));
         Ok(())
     }
 

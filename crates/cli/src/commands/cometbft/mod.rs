@@ -1,17 +1,18 @@
 //! `cistern cometbft`, and the RPC listener of `cistern node`. All heights here are the chain's own.
 
 mod feed;
+mod retry;
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroU64};
 use std::path::Path;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use cistern_cometbft::{Converter, GenesisFile, GenesisOptions, RpcClient, SourceError};
+use cistern_cometbft::{Converter, GenesisFile, GenesisOptions, RpcClient};
 use cistern_node::NodeHandle;
 
+use self::retry::RetryingSource;
 use super::write_output;
 use crate::UsageError;
 use crate::genesis::read_genesis_text;
@@ -19,10 +20,6 @@ use crate::units::Size;
 
 /// The records that are posted or written at once.
 const BATCH_BYTES: usize = 16 << 20;
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
-/// `export` gives up once its source has failed for this long.
-const EXPORT_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Debug, clap::Subcommand)]
 pub(crate) enum CometbftCommand {
@@ -56,7 +53,7 @@ pub(crate) struct GenesisFlags {
     #[arg(long, value_name = "HEIGHT")]
     first_height: Option<NonZeroU64>,
 
-    /// The expected time between two blocks [default: the mean of the newest 1,000]
+    /// The expected time between two blocks [default: the median of the newest 1,000]
     #[arg(long, value_name = "MILLISECONDS")]
     block_interval_ms: Option<u64>,
 
@@ -135,24 +132,6 @@ fn print_genesis(flags: &GenesisFlags) -> Result<()> {
     write_output(file.to_toml().as_bytes())
 }
 
-/// The delay before the next attempt, which doubles with each failure.
-#[derive(Default)]
-struct Backoff {
-    delay: Duration,
-    failing_since: Option<Instant>,
-}
-
-impl Backoff {
-    /// Logs `cause` and sleeps. Returns the time since the first failure.
-    fn wait_after_failure(&mut self, cause: &str) -> Duration {
-        self.delay = (self.delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
-        tracing::warn!("{}; retrying in {:?}", super::status::escape_control_characters(cause), self.delay);
-        let failing_since = *self.failing_since.get_or_insert_with(Instant::now);
-        std::thread::sleep(self.delay);
-        failing_since.elapsed()
-    }
-}
-
 fn export_blocks(options: &ExportOptions) -> Result<()> {
     let client = options.source.create_client()?;
     let first_height = match options.first_height {
@@ -168,21 +147,15 @@ fn export_blocks(options: &ExportOptions) -> Result<()> {
             "heights {from_height} to {until_height} are not a part of the chain's, {first_height} to {latest_height}"
         ))
     );
-    let mut converter = Converter::start(&client, first_height, from_height)?;
-    let (mut records, mut backoff) = (Vec::new(), Backoff::default());
+    let source = RetryingSource(&client);
+    let (mut converter, mut records) = (Converter::start(&source, first_height, from_height)?, Vec::new());
     while converter.get_next_height() <= until_height {
-        let result = converter.write_records(&client, until_height + 1, (BATCH_BYTES, false), &mut records);
+        let result = converter.write_records(&source, until_height + 1, (BATCH_BYTES, false), &mut records);
         write_output(&records)?;
         records.clear();
-        match result {
-            Ok(()) => backoff = Backoff::default(),
-            Err(SourceError::Unavailable(cause)) if backoff.wait_after_failure(&cause) < EXPORT_TIMEOUT => {}
-            Err(error) => {
-                let height = converter.get_next_height();
-                return Err(error)
-                    .context(format!("the stream is incomplete; append to it with --from-height {height}"));
-            }
-        }
+        let height = converter.get_next_height();
+        result
+            .with_context(|| format!("the stream is incomplete; append to it with --from-height {height}"))?;
     }
     Ok(())
 }
