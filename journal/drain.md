@@ -45,7 +45,28 @@ A model tester found three defects in that version:
 
 A third of busy or silent holders among 13 or 31 caused no fetch.
 
+## The custody
+
+Release 0.3.0 took the custody from the published chain and the readable bodies, and trusted marks of any age. Model testers made it exit 0 over the
+only copy in six ways, and never end in four. The files `bugs/drain_*.md` have each case.
+
+| Question | Chosen | Rejected, by argument |
+| --- | --- | --- |
+| What is in the custody? | What the store requires, held or lost, recomputed each second and at each status. | The chain and the bodies that the protocol can use, which faults and pins shorten. |
+| What releases raw bodies? | A proof that began after the drain. The node rebuilds a lost or partial epoch for it. | An audit of that epoch, which was built first. It counts a copy under manifest keys after one droplet, so a stolen key could feign it. |
+| What releases a slice? | The last audit of the drain, for 10 minutes. A failed one is repeated after 10 s, doubling to 10 minutes. | Marks and earlier estimates, which outlive their holders. A proof of each epoch, which downloads all history. |
+| How is it finite? | A leaving node fetches nothing above its last body. While it is not drained, it completes that epoch once it is sealed, for the proof. | Following the chain: every successor of a quorum would have to send each new block back within a block interval. |
+| Who is a named successor? | The connection that was dialed to its address. Others with its key are closed, and it is never trimmed. | Any connection with that key, which a copied directory has too. |
+| Who votes? | [Every drawn peer](witnesses.md#witnesses-that-have-not-answered), from its dial. The target grows by two connections for each absent one, up to 512. | Only connected peers. |
+| And `storage` nodes? | In a small network, over 40% of all known peers must pass, and most of those without that role. | Omitting them: liars would declare `full`. Making them fetch the tail: 0.3.0 would not, and a liar could plant it. |
+| Who takes part of an epoch? | Full nodes, from a leaving peer, if the known peers are too few to save that epoch. | Every leaving peer's part: a liar could plant bodies that need a rebuild to delete. |
+
 ## Limits
+
+- An audit counts a slice that was copied under manifest keys after one true droplet. A stolen key can thus make it overestimate, and release the leaving
+  node's slice, though never a raw body. Only the bodies can refute such a copy, and the node cannot download all history.
+- Certificate shards and repair droplets are not read back.
+- A reconnect restarts the readback of that successor, since it may have restarted with an older disk.
 
 - **No loss bound under 112 nodes.** If each of `n` nodes stores 1.5% of history, 60% of them store `0.009 n` of it, which is less than the history
   for `n < 112`, with any code. Such a network must exceed the 1.5%, and does: each node keeps every offered unsaved epoch raw. What no disk has room
@@ -80,8 +101,8 @@ epoch that it once found saved.
 
 ## As built: slices
 
-The node's slice needs no successor for an epoch that it holds raw, or has found saved. A drain starts an [audit](../docs/monitoring.md#coverage), whose estimate
-for the other epochs counts too. Such a departure is one of the 40%, so watch `coverage_margin` if the network shrinks.
+The node's slice needs no successor for an epoch that it holds raw, or that an [audit](../docs/monitoring.md#coverage) during the drain has estimated
+to be saved. Such a departure is one of the 40%, so watch `coverage_margin` if the network shrinks.
 
 For any other epoch, as after an `import` on too few nodes, a named successor must have the same slice id, and send all those slices back:
 

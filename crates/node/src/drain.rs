@@ -1,10 +1,12 @@
 //! The calls of [`NodeHandle`] that retire a node.
 
 use cistern_protocol::{DrainStatus, LocalError};
+use cistern_store::Store;
 use futures_util::future::try_join_all;
 
 use crate::error::NodeStopped;
 use crate::handle::{Command, NodeHandle};
+use crate::pending_copies::has_pending_copy;
 use crate::seeds::resolve_seed;
 
 /// Each successor is dialed, and sends back all that the node holds raw.
@@ -56,5 +58,53 @@ impl NodeHandle {
     /// Returns whether the node can be retired, or what is still missing.
     pub async fn get_drain_status(&self) -> Result<DrainStatus, NodeStopped> {
         self.call_driver(Command::GetDrainStatus).await
+    }
+}
+
+/// Adds what can hide data that a leaving node holds. No successor has been asked for that data.
+pub(crate) fn add_store_faults(mut status: DrainStatus, store: &Store) -> DrainStatus {
+    if !status.is_leaving {
+        return status;
+    }
+    let path = store.get_directory_path();
+    let faults = [
+        store.find_fault().map(|fault| fault.cause),
+        has_pending_copy(path)
+            .then(|| format!("blocks that a mount has hidden await their copy to {}", path.display())),
+        (store.find_unlinked_pin().filter(|_| store.get_next_height() > 0)).map(|pin| {
+            format!("no peer has linked the stored headers to the pin at height {} yet", pin.height)
+        }),
+        store.find_lost_certificate(0..u64::MAX).map(|height| {
+            format!("certificates from height {height} on in {} are damaged or missing", path.display())
+        }),
+    ];
+    let causes = Vec::from_iter(faults.into_iter().flatten());
+    status.is_drained &= causes.is_empty();
+    status.missing.splice(0..0, causes);
+    status
+}
+
+#[cfg(test)]
+mod tests {
+    use cistern_ledger::{ChainParameters, reference};
+    use cistern_store::StoreError;
+
+    use super::*;
+    use crate::pending_copies::add_pending_copy;
+
+    #[test]
+    fn pending_copy_keeps_an_empty_store_from_being_drained() {
+        let builder = reference::ChainBuilder::new(&ChainParameters::default()).unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let store = Store::open(&directory, builder.get_genesis()).unwrap();
+        let status = DrainStatus { is_leaving: true, is_drained: true, ..DrainStatus::default() };
+        assert_eq!(add_store_faults(status.clone(), &store), status);
+        let StoreError::DirectoryDetached { hidden: Some(hidden), .. } = store.create_detached_error(true)
+        else {
+            panic!("a readable directory stays open");
+        };
+        add_pending_copy(store.get_directory_path(), 0, hidden);
+        let status = add_store_faults(status, &store);
+        assert!(!status.is_drained && status.missing[0].contains("await their copy"), "{status:?}");
     }
 }

@@ -16,6 +16,7 @@ use tokio::task::{JoinSet, spawn_blocking, yield_now};
 use tokio::time::{Instant, Sleep, sleep};
 
 use crate::clock::{read_clocks, read_max_clock_error_ms};
+use crate::drain::add_store_faults;
 use crate::error::NodeError;
 use crate::executor::{Executor, Report, create_channel_sink};
 use crate::handle::block_stream::BlockStream;
@@ -365,14 +366,8 @@ impl Driver {
         ControlFlow::Continue(())
     }
 
-    /// A fault of the store can hide data that the node holds.
     fn get_drain_status(&self) -> DrainStatus {
-        let mut status = self.node.protocol.get_drain_status();
-        if let Some(fault) = self.node.store.find_fault().filter(|_| status.is_leaving) {
-            status.is_drained = false;
-            status.missing.push(fault.cause);
-        }
-        status
+        add_store_faults(self.node.protocol.get_drain_status(), &self.node.store)
     }
 
     fn get_status(&self) -> NodeStatus {

@@ -53,7 +53,7 @@ pub use wire::certificate_job::{
     BundleRetention, CertificateJob, CertificateOutcome, CertificateResponse, IntervalClaim,
     IntervalDescription, IntervalReport, ShardSet, list_whole_intervals,
 };
-pub use wire::drain_job::{DrainJob, DrainOutcome, DrainResult};
+pub use wire::drain_job::{DrainJob, DrainOutcome, DrainResult, RequiredData};
 pub use wire::event::{Action, DialFailure, Event, OpenMethod};
 pub use wire::ids::{ConnectionId, Now, PeerKey, RequestId, StreamId};
 pub use wire::job::{

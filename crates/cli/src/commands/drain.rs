@@ -35,7 +35,7 @@ pub(crate) fn drain_node(options: &DrainOptions) -> Result<()> {
     let deadline = Instant::now() + client.get_timeout();
     let mut status: DrainStatus =
         client.post_json(DRAIN_PATH, &serde_json::json!({ "successors": options.successors }))?;
-    let mut missing = Vec::new();
+    let (mut missing, successors) = (Vec::new(), status.successors.clone());
     while !status.is_drained {
         ensure!(status.is_leaving, "the drain was cancelled");
         if missing != status.missing {
@@ -53,6 +53,19 @@ pub(crate) fn drain_node(options: &DrainOptions) -> Result<()> {
         std::thread::sleep(POLL_INTERVAL);
         status = serde_json::from_slice(&client.fetch(DRAIN_PATH)?)
             .context("the response is not the status of a drain")?;
+        ensure!(
+            status.successors.is_none() || status.successors == successors,
+            "another call has replaced the drain by one to {}",
+            describe_successors(&status)
+        );
     }
     write_output(b"the node is drained, and can be retired\n")
+}
+
+fn describe_successors(status: &DrainStatus) -> String {
+    let addresses = status.successors.iter().flatten().filter_map(|addresses| addresses.first());
+    match Vec::from_iter(addresses.map(ToString::to_string)) {
+        addresses if addresses.is_empty() => "a quorum of peers".to_owned(),
+        addresses => addresses.join(", "),
+    }
 }

@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use cistern_code::{Buffer, BufferPool, DropletId, EpochLayout, LayoutError, MissingSymbolsError};
 use cistern_ledger::{Certificate, ChainCursor, Genesis};
-use cistern_protocol::{Inventory, LocalError, Outcome, RESERVED_EPOCH_COUNT, StoredState, Tip};
+use cistern_protocol::{
+    Inventory, LocalError, Outcome, RESERVED_EPOCH_COUNT, RequiredData, StoredState, Tip,
+};
 use cistern_store::{Store, StoreError};
 use parking_lot::{Mutex, MutexGuard};
 
@@ -318,6 +320,20 @@ fn get_inventory(store: &Store) -> Inventory {
         spare_epoch_count,
         reserve_deficit_epoch_count: reserve_deficit_epoch_count.unwrap_or(0),
         window_bytes: compute_window_bytes(store, spare_epoch_count),
+        required: Box::new(list_required_data(store)),
+    }
+}
+
+/// Lists what a leaving node must hand over, including what the reported chain and the readable bodies omit.
+fn list_required_data(store: &Store) -> RequiredData {
+    if !store.inspect_superblock(|superblock| superblock.is_leaving) {
+        return RequiredData::default();
+    }
+    let has_hidden_headers = store.find_unlinked_pin().is_some() || store.has_lost_headers();
+    RequiredData {
+        raw_heights: store.get_required_raw_heights(),
+        slice_epochs: store.get_required_slice_epochs(),
+        hidden_end_height: if has_hidden_headers { store.count_required_headers() } else { 0 },
     }
 }
 

@@ -12,8 +12,8 @@ mod retention;
 mod saver;
 mod tour;
 
-pub(crate) use drain::Drain;
 pub use drain::DrainStatus;
+pub(crate) use drain::{Drain, find_sync_end_height, list_handover_heights};
 pub(crate) use postponement::Postponement;
 pub(crate) use pruning::Pruner;
 pub(crate) use retention::Retention;

@@ -55,6 +55,8 @@ pub(super) struct Connection {
     pub is_copy_peer: bool,
     /// Whether a tour has opened it, and will close it.
     pub is_visit: bool,
+    /// Whether it was dialed to a named successor of a drain.
+    pub is_successor: bool,
     pub queries: QueryState,
     pub introductions: IntroductionState,
     pub standing: StandingState,
@@ -101,6 +103,7 @@ impl Connection {
             has_sent_fork_evidence: false,
             is_copy_peer: false,
             is_visit: false,
+            is_successor: false,
             queries: QueryState::new(now),
             introductions: IntroductionState::new(now),
             standing: StandingState::default(),
@@ -189,7 +192,10 @@ impl ConnectionTable {
         let mut ranked: Vec<_> = self
             .iter_joined()
             .filter(|(id, connection)| {
-                connection.info.is_outbound && !connection.is_visit && !protected_ids.contains(id)
+                connection.info.is_outbound
+                    && !connection.is_visit
+                    && !connection.is_successor
+                    && !protected_ids.contains(id)
             })
             .map(|(id, connection)| {
                 let is_recent = now < connection.opened_at + TRIM_GRACE_PERIOD;

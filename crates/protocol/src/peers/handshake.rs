@@ -85,7 +85,10 @@ impl Peering {
         }
     }
 
-    fn start_handshake(&mut self, id: ConnectionId, connection: Connection, actions: &mut Actions) {
+    fn start_handshake(&mut self, id: ConnectionId, mut connection: Connection, actions: &mut Actions) {
+        if !self.admit_successor_key(&mut connection, actions) {
+            return actions.push(Action::Disconnect(id));
+        }
         let Connection { info: PeerInfo { key, address, is_outbound, .. }, opened_at: now, is_visit, .. } =
             connection;
         if !self.admit_key(now, key, address, is_outbound) {
@@ -360,7 +363,6 @@ impl Peering {
         if self.book.get_seeds().contains(&address) {
             self.seed_keys.insert(address, key);
         }
-        self.successor_keys.entry(address).and_modify(|successor_key| *successor_key = Some(key));
         let mut redial_delay = OWN_ADDRESS_REDIAL_DELAY;
         if self.bans.contains(key) {
             self.book.update_entry(address, |entry| entry.record_ban(now));

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use super::Peering;
+use super::connections::Connection;
 use crate::address::canonicalize_address;
 use crate::wire::event::{Action, Actions};
 use crate::wire::ids::{ConnectionId, Now};
@@ -19,6 +20,7 @@ impl Peering {
 
     pub(crate) fn set_leaving(&mut self, now: Now, is_leaving: bool, actions: &mut Actions) {
         if std::mem::replace(&mut self.is_leaving, is_leaving) != is_leaving {
+            self.successor_keys.clear();
             self.end_connections(now, actions);
         }
     }
@@ -39,12 +41,54 @@ impl Peering {
 
     pub(crate) fn set_successors(&mut self, addresses: impl Iterator<Item = SocketAddr>) {
         self.successor_keys = addresses.map(|address| (canonicalize_address(address), None)).collect();
+        // The next dial replaces a connection that is open already.
+        self.connections.iter_mut().for_each(|(_, connection)| connection.is_successor = false);
     }
 
-    /// The connection of the node that a dial to the successor's `address` has found.
+    /// The connection that was dialed to the successor's `address`. Another node may have the same key, so any other
+    /// connection stands for it only if that shows it to be no successor.
     pub(crate) fn find_successor(&self, address: SocketAddr) -> Option<ConnectionId> {
-        let key = (*self.successor_keys.get(&canonicalize_address(address))?)?;
-        Some(self.connections.find_joined(key)?.0)
+        let (id, connection) = self.find_successor_key(address)?;
+        let is_dialed = connection.is_successor && connection.info.address == canonicalize_address(address);
+        (is_dialed || self.is_temporary(id)).then_some(id)
+    }
+
+    /// The connected successor that has the key which a dial to `address` has found.
+    pub(crate) fn find_successor_with_same_key(&self, address: SocketAddr) -> Option<SocketAddr> {
+        let (_, connection) = self.find_successor_key(address)?;
+        connection.is_successor.then_some(connection.info.address)
+    }
+
+    fn find_successor_key(&self, address: SocketAddr) -> Option<(ConnectionId, &Connection)> {
+        self.connections.find_joined((*self.successor_keys.get(&canonicalize_address(address))?)?)
+    }
+
+    /// Whether connection `id` was dialed to a named successor. Its end would restart the readback.
+    pub(crate) fn is_successor(&self, id: ConnectionId) -> bool {
+        self.connections.get(id).is_some_and(|connection| connection.is_successor)
+    }
+
+    /// Returns whether a new `connection` may continue. One that was dialed to a named successor precedes all others with
+    /// its key, unless that peer is temporary: two leaving nodes would close each other's.
+    pub(super) fn admit_successor_key(&mut self, connection: &mut Connection, actions: &mut Actions) -> bool {
+        let (key, address) = (connection.info.key, connection.info.address);
+        let existing = self.connections.find_joined(key).filter(|&(id, _)| !self.is_temporary(id));
+        let existing = existing.map(|(id, open)| (id, open.is_successor));
+        let Some(successor_key) =
+            self.successor_keys.get_mut(&address).filter(|_| connection.info.is_outbound)
+        else {
+            return connection.info.is_outbound || existing.is_none_or(|(_, is_successor)| !is_successor);
+        };
+        (*successor_key, connection.is_successor, connection.is_visit) = (Some(key), true, false);
+        if let Some((id, false)) = existing {
+            self.close_connection(
+                connection.opened_at,
+                id,
+                "replaced by a dial to a named successor",
+                actions,
+            );
+        }
+        true
     }
 
     pub(crate) fn dial_successor(&mut self, now: Now, address: SocketAddr, actions: &mut Actions) {

@@ -15,6 +15,7 @@ use crate::wire::message::Load;
 const SEARCH_OUTBOUND_COUNT: usize = 24;
 /// Those of a node that draws successors. With a third dissenting, a conclusive draw takes about 96 peers.
 const SUCCESSOR_DRAW_OUTBOUND_COUNT: usize = 128;
+const MAX_SUCCESSOR_DRAW_OUTBOUND_COUNT: usize = 512;
 /// Those of a node that has capacity to spare and cannot be dialed by the peers that need it.
 const RELAY_OUTBOUND_COUNT: usize = 32;
 /// A follower that has this many headers past its gapless bodies counts as lagging for `LAG_HOLD_TIME`.
@@ -50,7 +51,7 @@ pub(crate) enum PeerNeed {
     /// A newer tip or a raw body that the current peers lack.
     Searching,
     /// Enough dialed peers for a conclusive draw of successors, which count only while they are connected.
-    DrawingSuccessors,
+    DrawingSuccessors { absent_count: usize },
     /// Only the visits of an audit, a repair or a fetch of certificate shards.
     Visiting,
     /// Holders of this epoch that are connected at the same time, to complete it or for a backlog of certificate shards.
@@ -62,7 +63,7 @@ pub(crate) enum PeerNeed {
 impl PeerNeed {
     /// Whether the outbound target takes all sockets of a tour.
     pub(crate) fn has_large_target(self) -> bool {
-        matches!(self, Self::DrawingSuccessors | Self::Checking { .. } | Self::Rebuilding { .. })
+        matches!(self, Self::DrawingSuccessors { .. } | Self::Checking { .. } | Self::Rebuilding { .. })
     }
 
     fn is_following(self) -> bool {
@@ -111,7 +112,11 @@ impl PeerDemand {
             PeerNeed::Lagging => (SEARCH_OUTBOUND_COUNT, false),
             PeerNeed::Relaying => (RELAY_OUTBOUND_COUNT, false),
             PeerNeed::Searching => (SEARCH_OUTBOUND_COUNT, true),
-            PeerNeed::DrawingSuccessors => (SUCCESSOR_DRAW_OUTBOUND_COUNT, true),
+            // Two further peers outweigh each one that has not answered.
+            PeerNeed::DrawingSuccessors { absent_count } => (
+                (SUCCESSOR_DRAW_OUTBOUND_COUNT + 2 * absent_count).min(MAX_SUCCESSOR_DRAW_OUTBOUND_COUNT),
+                true,
+            ),
             PeerNeed::Checking { .. } => (get_checked_holder_count(&node.config.coding), true),
             PeerNeed::Rebuilding { is_stalled, .. } => (self.rebuild_outbound_count, is_stalled),
         };
@@ -165,7 +170,8 @@ impl PeerDemand {
         {
             return;
         }
-        let outbound = || fetcher.peers.iter().filter(|(_, peer)| peer.info.is_outbound);
+        let outbound =
+            || fetcher.peers.iter().filter(|&(id, peer)| peer.info.is_outbound && !peering.is_successor(id));
         let useless = outbound()
             .filter_map(|(connection, peer)| Some((connection, find_replacement_reason(peer, need)?)));
         let mut replaced = Vec::from_iter(useless);

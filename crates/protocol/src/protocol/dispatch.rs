@@ -139,6 +139,11 @@ impl Protocol {
                 PeerChange::Left(connection) => {
                     forks::handle_left(node, peering, fetcher, actions, connection);
                     self.certificates.handle_left(node, peering, fetcher, connection);
+                    if let Some((drain, peer)) = self.drain.as_ref().zip(fetcher.peers.get(connection))
+                        && self.peer_need.has_large_target()
+                    {
+                        drain.handle_left(node, peering, connection, peer);
+                    }
                     let unanswered = fetcher.requests.take_all(&mut fetcher.peers, connection);
                     fetcher.peers.remove(connection);
                     self.announcer.handle_left(node, peering, fetcher, actions, connection);

@@ -3,13 +3,17 @@
 use std::net::SocketAddr;
 
 use super::Protocol;
-use crate::durability::{Drain, DrainStatus};
+use crate::durability::{Drain, DrainStatus, find_sync_end_height};
 
 impl Protocol {
     /// Takes the store's durable mark. Clearing it ends a drain.
     pub fn set_leaving(&mut self, is_leaving: bool) {
         self.peering.set_leaving(self.node.now, is_leaving, &mut self.actions);
-        self.drain.take_if(|_| !is_leaving);
+        if !is_leaving {
+            self.drain = None;
+            self.node.proofs.end_drain_evidence();
+        }
+        self.limit_sync_heights();
         self.apply_peer_changes();
         self.schedule.invalidate_needs();
     }
@@ -17,7 +21,10 @@ impl Protocol {
     /// Starts to drain a node whose store is marked as leaving. Each of `successors` lists the addresses of one node.
     ///
     /// An unfinished drain to the same successors continues.
-    pub fn start_drain(&mut self, successors: Vec<Vec<SocketAddr>>) {
+    pub fn start_drain(&mut self, mut successors: Vec<Vec<SocketAddr>>) {
+        successors.iter_mut().for_each(|addresses| addresses.sort_unstable());
+        successors.sort_unstable();
+        successors.dedup();
         self.set_leaving(true);
         self.drain.take_if(|drain| {
             drain.successors != successors || drain.is_drained(&self.node, &self.peering, &self.fetcher)
@@ -28,23 +35,43 @@ impl Protocol {
             self.coverage.interrupt_audit(&self.node, &self.peering, &mut self.fetcher, &mut self.actions);
             Drain::new(&mut self.node, &mut self.peering, successors)
         });
-        if let Some(epoch) = drain.draw_slice_epoch(&mut self.fetcher.rng) {
-            self.request_audit(Some(epoch));
+        drain.reset_audit_delay();
+    }
+
+    /// Keeps a leaving node from storing further blocks, of which it could become the only holder.
+    pub(super) fn limit_sync_heights(&mut self) {
+        let local = &mut self.node.local;
+        let is_draining = self.drain.as_ref().is_some_and(|drain| !drain.was_drained);
+        let end_height =
+            if self.peering.is_leaving() { find_sync_end_height(local, is_draining) } else { u64::MAX };
+        local.sync_heights.end =
+            self.node.config.sync_heights.end.min(end_height.max(local.sync_heights.start));
+    }
+
+    pub(super) fn poll_drain(&mut self) {
+        let Self { node, peering, fetcher, actions, drain: Some(drain), coverage, .. } = self else { return };
+        if !coverage.is_auditing()
+            && let Some(epoch) = drain.poll_audit(node, &mut fetcher.rng)
+        {
+            coverage.request_audit(Some(epoch));
+            self.schedule.request_review();
         }
+        drain.poll(node, peering, fetcher, actions);
     }
 
     /// How far the drain has come. Only successors that are connected now count.
     pub fn get_drain_status(&self) -> DrainStatus {
-        let is_leaving = self.peering.is_leaving();
-        let is_drained = self
-            .drain
-            .as_ref()
-            .is_some_and(|drain| drain.is_drained(&self.node, &self.peering, &self.fetcher));
-        let missing = match &self.drain {
-            Some(drain) if !is_drained => drain.list_missing(&self.peering, &self.fetcher),
-            None if is_leaving => vec!["the node has restarted; run `cistern drain` again".to_owned()],
-            _ => Vec::new(),
+        let Self { node, peering, fetcher, .. } = self;
+        let is_leaving = peering.is_leaving();
+        let Some(drain) = &self.drain else {
+            let missing = is_leaving.then(|| "the node has restarted; run `cistern drain` again".to_owned());
+            return DrainStatus { is_leaving, missing: Vec::from_iter(missing), ..DrainStatus::default() };
         };
-        DrainStatus { is_leaving, is_drained, missing }
+        let (is_drained, missing) = match drain.is_drained(node, peering, fetcher) {
+            true if drain.is_custody_current(node) => (true, Vec::new()),
+            true => (false, vec!["the data to hand over has just changed".to_owned()]),
+            false => (false, drain.list_missing(peering, fetcher)),
+        };
+        DrainStatus { is_leaving, is_drained, missing, successors: Some(drain.successors.clone()) }
     }
 }

@@ -201,6 +201,7 @@ pub(crate) fn record_holders(
     holders: &[Holder],
 ) -> bool {
     let Some(proof) = node.config.get_saved_rule().prove_saved(epoch, holders) else { return false };
+    node.proofs.record_drain_proof(node.now.monotonic, epoch);
     // Bodies that arrive later may restore an epoch that was lost meanwhile, and need a new proof.
     if node.local.get_raw_epochs().contains(&epoch) {
         node.proofs.insert(node.now.monotonic, proof);

@@ -3,12 +3,23 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rangemap::RangeSet;
+use rangemap::{RangeMap, RangeSet};
 
 use crate::saved_rule::SavedProof;
 
 /// Holders leave, so an older proof deletes nothing. Neither does the stored mark of a saved epoch.
 const PROOF_LIFETIME: Duration = Duration::from_secs(60);
+/// For how long a proof or an audit lets a leaving node omit an epoch from its handover.
+const DRAIN_EVIDENCE_LIFETIME: Duration = Duration::from_mins(10);
+
+/// What the proofs and audits that began after a drain have found.
+#[derive(Debug, Default)]
+struct DrainEvidence {
+    /// The epochs that have had a [`SavedProof`]. An audit counts copies that a stolen manifest key can forge.
+    proven_epochs: RangeSet<u64>,
+    /// When each epoch was last proven or estimated to be saved.
+    saved_times: RangeMap<u64, Duration>,
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Proofs {
@@ -23,11 +34,46 @@ pub(crate) struct Proofs {
     pub(crate) retracted_epochs: RangeSet<u64>,
     /// Whether the last challenge ended without a proof, or found too few holders to start.
     pub(crate) has_failed: bool,
+    drain_evidence: Option<DrainEvidence>,
 }
 
 impl Proofs {
     pub(super) fn insert(&mut self, now: Duration, proof: SavedProof) {
         self.proofs.insert(proof.get_epoch(), (proof, now + PROOF_LIFETIME));
+    }
+
+    /// Notes a proof for a running drain, also if the node has no raw body of `epoch`.
+    pub(super) fn record_drain_proof(&mut self, now: Duration, epoch: u64) {
+        if let Some(evidence) = &mut self.drain_evidence {
+            evidence.proven_epochs.insert(epoch..epoch + 1);
+            evidence.saved_times.insert(epoch..epoch + 1, now);
+        }
+    }
+
+    /// Takes the `saved_epochs` that an audit has estimated. They replace all earlier results, and renew their proofs.
+    pub(crate) fn record_audit(&mut self, now: Duration, saved_epochs: &RangeSet<u64>) {
+        if let Some(evidence) = &mut self.drain_evidence {
+            evidence.proven_epochs = &evidence.proven_epochs & saved_epochs;
+            evidence.saved_times = saved_epochs.iter().map(|epochs| (epochs.clone(), now)).collect();
+        }
+    }
+
+    /// Discards the proofs so far, which may count holders that have begun to leave since.
+    pub(crate) fn start_drain_evidence(&mut self) {
+        self.proofs.clear();
+        self.drain_evidence = Some(DrainEvidence::default());
+    }
+
+    pub(crate) fn end_drain_evidence(&mut self) {
+        self.drain_evidence = None;
+    }
+
+    /// Returns the proven ones of the epochs that were recently found saved during the drain, and all of those.
+    pub(crate) fn list_drain_evidence(&self, now: Duration) -> (RangeSet<u64>, RangeSet<u64>) {
+        let Some(evidence) = &self.drain_evidence else { return Default::default() };
+        let recent = evidence.saved_times.iter().filter(|&(_, &time)| now < time + DRAIN_EVIDENCE_LIFETIME);
+        let saved_epochs = RangeSet::from_iter(recent.map(|(epochs, _)| epochs.clone()));
+        (&evidence.proven_epochs & &saved_epochs, saved_epochs)
     }
 
     pub(crate) fn get(&self, now: Duration, epoch: u64) -> Option<SavedProof> {

@@ -190,7 +190,9 @@ impl BodyFetcher {
             };
             ranges = ranges.iter().flat_map(intersect).collect();
         }
-        ranges.extend(read_heights);
+        // A leaving node stores no further block, of which it could become the only holder.
+        ranges.extend(read_heights.into_iter().filter(|_| !peering.is_leaving()));
+        ranges.extend(needs.handover_heights.iter().cloned());
         if let Some(height) = self.probe.get_active_height()
             && !ranges.iter().any(|heights| heights.contains(&height))
         {

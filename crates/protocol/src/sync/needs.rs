@@ -48,6 +48,8 @@ pub(crate) struct Needs {
     pub(crate) window: WindowFetch,
     /// Those of `coded_epochs` that peers offer only raw, and for which the disk has no room outside its reserve.
     pub(crate) reserve_blocked_epochs: Vec<u64>,
+    /// The parts of epochs that leaving peers hand over. Set by the caller.
+    pub(crate) handover_heights: Vec<Range<u64>>,
     /// See [`Admission::disk_epoch`].
     pub(crate) disk_epoch: Option<u64>,
     pub(crate) reads: ReadNeeds,

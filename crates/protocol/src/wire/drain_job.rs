@@ -3,10 +3,22 @@
 use std::ops::Range;
 
 use cistern_code::Buffer;
+use rangemap::RangeSet;
 
 use super::ids::ConnectionId;
 use super::job::LocalError;
 use super::message::Request;
+
+/// What the store of a leaving node must hand over, whether or not it can read that now.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RequiredData {
+    /// The heights whose raw body is held or lost.
+    pub raw_heights: RangeSet<u64>,
+    /// The epochs whose slice is held or lost.
+    pub slice_epochs: RangeSet<u64>,
+    /// The end of the stored headers while damage or an unlinked pin keeps some from the reported chain. Otherwise 0.
+    pub hidden_end_height: u64,
+}
 
 /// Work for the challenge of one successor.
 #[derive(Debug)]

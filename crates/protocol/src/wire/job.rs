@@ -15,7 +15,7 @@ use cistern_code::{Buffer, DecodeEvent, DropletId, EpochSummary, Offer, SliceId,
 use rangemap::RangeSet;
 
 use super::certificate_job::{CertificateJob, CertificateOutcome};
-use super::drain_job::{DrainJob, DrainOutcome};
+use super::drain_job::{DrainJob, DrainOutcome, RequiredData};
 use super::ids::{ConnectionId, RequestId, StreamId};
 use super::manifest_job::{CopyId, ManifestJob, ManifestOutcome};
 use super::manifest_keys::{KeyJob, KeyOutcome};
@@ -347,6 +347,8 @@ pub struct Inventory {
     pub reserve_deficit_epoch_count: u64,
     /// The body bytes of sealed epochs that may stay raw within the storage cap.
     pub window_bytes: u64,
+    /// Empty unless the store is marked as leaving.
+    pub required: Box<RequiredData>,
 }
 
 impl Inventory {

@@ -110,6 +110,16 @@ impl Store {
         });
     }
 
+    /// Returns whether a header that the store has held is damaged or missing.
+    pub fn has_lost_headers(&self) -> bool {
+        !self.get_damaged_header_heights().is_empty() || self.find_lost_tip_heights().is_some()
+    }
+
+    /// Returns the number of headers that are held or lost.
+    pub fn count_required_headers(&self) -> u64 {
+        self.find_lost_tip_heights().map_or_else(|| self.get_next_height(), |heights| heights.end)
+    }
+
     /// Returns the required heights after the tip, or at least the first of them.
     pub(crate) fn find_lost_tip_heights(&self) -> Option<Range<u64>> {
         // Read before the headers, which are stored before either counts them.

@@ -18,6 +18,19 @@ impl Store {
         truncate_set(self.remove_saved_heights(self.raw.get_lost_heights()), self.get_next_height())
     }
 
+    /// Returns the heights whose raw body is held or lost, also in saved epochs.
+    pub fn get_required_raw_heights(&self) -> RangeSet<u64> {
+        truncate_set(self.raw.get_required_heights(), self.get_next_height())
+    }
+
+    /// Returns the epochs whose slice is held, is unreadable, or has left a mark.
+    pub fn get_required_slice_epochs(&self) -> RangeSet<u64> {
+        let mut epochs = &(&self.get_verified_epochs() | &self.get_saved_epochs()) | &self.get_slice_epochs();
+        let files = self.directory.faults.list_files().into_iter().filter(|id| id.kind == FileKind::Slice);
+        epochs.extend(files.map(|id| id.index..id.index + 1));
+        truncate_set(epochs, self.get_epoch_count())
+    }
+
     /// Returns the unsaved heights that the directory may have held raw before it had a superblock, and lacks now.
     /// An `import` leaves the same files as the loss of their bodies.
     pub fn get_unknown_raw_heights(&self) -> RangeSet<u64> {

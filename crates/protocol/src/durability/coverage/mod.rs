@@ -139,6 +139,11 @@ impl Coverage {
         self.audit.iter_mut().for_each(|audit| audit.record_visits(node, peering, fetcher, progress));
     }
 
+    /// Whether an audit is in progress or requested.
+    pub(crate) fn is_auditing(&self) -> bool {
+        self.audit.is_some() || self.requested_audit.is_some()
+    }
+
     /// Whether an audit or a repair is in progress.
     pub(crate) fn is_running(&self) -> bool {
         self.audit.is_some() || self.repairer.is_repairing()
@@ -487,6 +492,7 @@ impl Coverage {
             self.schedule.record_confirmation(node, fetcher, audit);
             actions.run_job(Job::MarkSaved(audit.epoch..audit.epoch + 1));
         }
+        node.proofs.record_audit(node.now.monotonic, &saved_epochs);
         self.repairer.once_estimated_epochs.extend(saved_epochs.iter().cloned());
         node.proofs.estimated_epochs.extend(saved_epochs);
     }
@@ -540,7 +546,7 @@ impl Coverage {
         CoverageStatus {
             coverage_verdict: self.get_verdict(node),
             audit_count: self.audit_count,
-            is_auditing: self.audit.is_some() || self.requested_audit.is_some(),
+            is_auditing: self.is_auditing(),
             live_slice_count: tally.map(|tally| tally.verified_count),
             coverage_margin: tally.and_then(|tally| get_known_margin(&node.config.coding, &tally)),
             coverage_alarm: self.describe_alarm(node),

@@ -1,9 +1,12 @@
 //! Decides when a leaving node can be retired. See `journal/drain.md`.
 //!
-//! The node serves until enough successors announce all that it holds raw without a proof. It then serves nothing, and
-//! reads that data back from them. An unsaved epoch of which it has only a slice, as after an import, needs a named
-//! successor with the same slice id.
+//! The node serves until enough successors announce its [`Custody`]. It then serves nothing, and reads that data back from
+//! them. An unsaved epoch of which it has only a slice, as after an import, needs a named successor with the same slice id.
 
+mod audits;
+mod custody;
+mod handover;
+mod missing;
 mod readback;
 
 use std::collections::BTreeMap;
@@ -11,13 +14,14 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use cistern_code::Buffer;
-use cistern_code::certificates::get_interval;
 use rand::Rng;
-use rand::seq::IteratorRandom;
-use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use self::readback::{Custody, Readback, count_missing};
+use self::audits::AuditTimer;
+pub(crate) use self::custody::find_sync_end_height;
+use self::custody::{Custody, count_missing};
+pub(crate) use self::handover::list_handover_heights;
+use self::readback::Readback;
 use crate::fetch::{Peer, PendingRequest};
 use crate::peers::Peering;
 use crate::state::fetcher::Fetcher;
@@ -26,10 +30,12 @@ use crate::state::node::NodeState;
 use crate::wire::drain_job::DrainOutcome;
 use crate::wire::event::Actions;
 use crate::wire::ids::ConnectionId;
-use crate::witnesses::Votes;
+use crate::witnesses::{Answer, Votes};
 
 /// The time between the dials to a successor, and between the scans of all intervals.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
+/// The peers whose connections the drain has ended are dialed again within this time. Until then, the draw omits them.
+const REDIAL_TIME: Duration = Duration::from_secs(2);
 
 /// How far a drain has come.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,6 +46,9 @@ pub struct DrainStatus {
     pub is_drained: bool,
     /// What is still missing, while the node is leaving and not drained.
     pub missing: Vec<String>,
+    /// The addresses of each named successor of the running drain. It is empty for a quorum, and `None` if no drain runs.
+    #[serde(default)]
+    pub successors: Option<Vec<Vec<SocketAddr>>>,
 }
 
 #[derive(Debug, Default)]
@@ -50,47 +59,71 @@ pub(crate) struct Drain {
     readbacks: BTreeMap<ConnectionId, Readback>,
     /// Whether a challenge runs, during which the node serves no request.
     pub(crate) is_challenging: bool,
+    /// The drawn peers that are not connected, and count against a quorum.
+    pub(crate) absent_count: usize,
+    /// Whether the node was drained at the last review.
+    pub(crate) was_drained: bool,
+    audit_timer: AuditTimer,
+    started_at: Duration,
     review_at: Duration,
 }
 
 impl Drain {
     pub(crate) fn new(node: &mut NodeState, peering: &mut Peering, successors: Vec<Vec<SocketAddr>>) -> Self {
         peering.set_successors(successors.iter().flatten().copied());
-        // An earlier proof may count holders that have begun to leave since.
-        Vec::from_iter(node.proofs.iter_epochs()).into_iter().for_each(|epoch| node.proofs.remove(epoch));
-        let custody = Custody { end_height: node.local.get_next_height(), ..Custody::default() };
-        let mut drain = Self { successors, custody, ..Self::default() };
-        drain.update_custody(node);
-        drain
+        node.proofs.start_drain_evidence();
+        let custody = Custody::new(node, node.local.get_next_height());
+        Self { successors, custody, started_at: node.get_time(), ..Self::default() }
     }
 
     fn update_custody(&mut self, node: &NodeState) {
-        let (local, end_height) = (&node.local, self.custody.end_height);
-        let mut body_heights = local.get_inventory().raw_heights.clone();
-        body_heights.remove(end_height..u64::MAX);
-        for epoch in node.proofs.iter_epochs().filter(|&epoch| node.get_proof(epoch).is_some()) {
-            local.get_epoch(epoch).into_iter().for_each(|epoch| body_heights.remove(epoch.get_heights()));
+        let custody = Custody::new(node, self.custody.end_height);
+        for interval in custody.iter_extended_intervals(&self.custody) {
+            self.readbacks.values_mut().for_each(|readback| readback.repeat_interval(interval));
         }
-        let intervals = (0..=get_interval(end_height))
-            .filter(|&interval| !local.certificates.get_summary(interval).raw_heights.is_empty());
-        let certificate_intervals = intervals.map(|interval| interval..interval + 1).collect();
-        let mut slice_epochs = local.get_inventory().slice_epochs.clone();
-        slice_epochs.remove(local.find_epoch(end_height)..u64::MAX);
-        let covered_sets = [
-            local.get_complete_raw_epochs(),
-            &local.get_inventory().saved_epochs,
-            &node.proofs.estimated_epochs,
-        ];
-        for epochs in covered_sets.into_iter().flat_map(RangeSet::iter) {
-            slice_epochs.remove(epochs.clone());
-        }
-        let slice = node.slice;
-        self.custody = Custody { end_height, body_heights, certificate_intervals, slice, slice_epochs };
+        self.custody = custody;
     }
 
-    /// Draws one of the epochs whose slice needs a successor, unless an audit finds them saved.
-    pub(crate) fn draw_slice_epoch(&self, rng: &mut impl Rng) -> Option<u64> {
-        self.custody.slice_epochs.iter().cloned().flatten().choose(rng)
+    /// Whether the store has gained nothing, and no evidence has expired, since the last review.
+    pub(crate) fn is_custody_current(&self, node: &NodeState) -> bool {
+        self.custody.contains(&Custody::new(node, self.custody.end_height))
+    }
+
+    /// A sealed epoch with lost bodies. The node rebuilds it, to prove it saved or else to restore them.
+    pub(crate) fn find_lost_epoch(&self, node: &NodeState) -> Option<u64> {
+        let epoch = node.local.find_epoch(self.custody.lost_heights.first()?.start);
+        (epoch < node.local.get_epoch_count()).then_some(epoch)
+    }
+
+    /// Makes the next audit due at once.
+    pub(crate) fn reset_audit_delay(&mut self) {
+        self.audit_timer = AuditTimer::default();
+    }
+
+    /// Returns the epoch to audit now. Call it while no audit runs.
+    pub(crate) fn poll_audit(&mut self, node: &NodeState, rng: &mut impl Rng) -> Option<u64> {
+        if self.audit_timer.is_awaiting_result() {
+            self.update_custody(node);
+        }
+        self.audit_timer.poll_epoch(node.get_time(), &self.custody, rng)
+    }
+
+    /// Keeps a drawn peer in the total of the quorum unless it may have passed. The dialer prefers to keep useful peers.
+    pub(crate) fn handle_left(
+        &self,
+        node: &NodeState,
+        peering: &mut Peering,
+        connection: ConnectionId,
+        peer: &Peer,
+    ) {
+        let has_failed = self.readbacks.get(&connection).is_some_and(|readback| readback.has_failed);
+        if self.successors.is_empty()
+            && peer.info.is_outbound
+            && !peer.is_temporary
+            && (has_failed || peer.is_suspect() || !peer.is_idle() || !self.claims_custody(peer))
+        {
+            peering.record_silent_witness(node.now, peer.info.key, peer.info.address);
+        }
     }
 
     pub(crate) fn poll(
@@ -105,6 +138,8 @@ impl Drain {
             self.review_at = now + REVIEW_INTERVAL;
             self.update_custody(node);
             self.dial_successors(node, peering, fetcher, actions);
+            self.was_drained = self.is_drained(node, peering, fetcher);
+            self.review_draw(node, peering, actions);
         }
         self.readbacks.retain(|&connection, _| fetcher.peers.get(connection).is_some());
         let is_due = |connection, peer: &Peer| {
@@ -148,6 +183,18 @@ impl Drain {
         }
     }
 
+    fn review_draw(&mut self, node: &NodeState, peering: &mut Peering, actions: &mut Actions) {
+        if !self.successors.is_empty() || !self.custody.is_readable() || !self.custody.slice_epochs.is_empty()
+        {
+            return;
+        }
+        if self.was_drained {
+            peering.record_quorum(node.now);
+        }
+        peering.await_quorum(node.now, actions);
+        self.absent_count = peering.count_absent_witnesses();
+    }
+
     fn list_candidates<'a>(
         &self,
         peering: &'a Peering,
@@ -171,30 +218,16 @@ impl Drain {
         fetcher: &Fetcher,
         agrees: impl Fn(ConnectionId, &Peer) -> bool,
     ) -> bool {
-        if self.lacks_slice_successor(peering, fetcher) {
+        if !self.custody.is_readable() || self.lacks_slice_successor(peering, fetcher) {
             return false;
         }
         let candidates = self.list_candidates(peering, fetcher).into_iter();
-        let answers =
-            Vec::from_iter(candidates.map(|(connection, peer)| (&peer.info, agrees(connection, peer))));
+        let answers = Vec::from_iter(candidates.map(|(connection, peer)| (peer, agrees(connection, peer))));
         if !self.successors.is_empty() {
             return answers.iter().filter(|(_, agrees)| *agrees).count() == self.successors.len();
         }
-        let subnet_cap = node.config.max_holders_per_subnet;
-        let drawn = answers
-            .iter()
-            .filter(|(info, _)| info.is_outbound)
-            .map(|(info, agrees)| (info.address.ip(), *agrees));
-        let is_majority_of_network = || {
-            // The peers that remain during an outage may all lie, so a failed dial removes no voter.
-            let absent = peering.iter_unconnected_records().map(|record| (record.address.ip(), false));
-            let known = Vec::from_iter(
-                answers.iter().map(|(info, agrees)| (info.address.ip(), *agrees)).chain(absent),
-            );
-            Votes::count_answers(subnet_cap, known.into_iter()).is_majority()
-        };
-        Votes::count_answers(subnet_cap, drawn).is_conclusive()
-            || !peering.is_discovering() && is_majority_of_network()
+        node.get_time() >= self.started_at + REDIAL_TIME && is_draw_conclusive(node, peering, &answers)
+            || !peering.is_discovering() && is_majority_of_network(node, peering, &answers)
     }
 
     /// A drawn peer with the node's slice id is no successor for it, since one peer may be a liar.
@@ -221,7 +254,7 @@ impl Drain {
     }
 
     pub(crate) fn is_drained(&self, node: &NodeState, peering: &Peering, fetcher: &Fetcher) -> bool {
-        self.custody.end_height == 0
+        self.custody.is_empty()
             || self.has_quorum(node, peering, fetcher, |connection, peer| self.has_passed(connection, peer))
     }
 
@@ -249,71 +282,35 @@ impl Drain {
             readback.handle_outcome(node, peering, fetcher, outcome);
         }
     }
+}
 
-    pub(crate) fn list_missing(&self, peering: &Peering, fetcher: &Fetcher) -> Vec<String> {
-        let mut missing = self.describe_successors(peering, fetcher);
-        if self.lacks_slice_successor(peering, fetcher) {
-            missing.push(format!(
-                "the node holds only a slice of {} epochs that it has not found saved: name a --successor that has them \
-                 with --slice-id {}, or add nodes until they are saved",
-                count_missing(&self.custody.slice_epochs, &RangeSet::new()),
-                self.custody.slice,
-            ));
-        }
-        missing
-    }
+/// Whether so many drawn peers agree that one of them is honest.
+fn is_draw_conclusive(node: &NodeState, peering: &Peering, answers: &[(&Peer, bool)]) -> bool {
+    // The absent witnesses include the peers without an announcement.
+    let drawn =
+        answers.iter().filter(|(peer, _)| peer.info.is_outbound && peering.is_permanent(peer.info.key));
+    let mut answers = Vec::from_iter(
+        drawn.map(|&(peer, agrees)| (peer.info.address.ip(), Answer::new(agrees, peer.connected_at))),
+    );
+    answers.extend(peering.list_absent_witnesses(|_| false));
+    peering.iter_draw_prefixes(node.now).any(|draw_times| {
+        Votes::count_draw(node.config.max_holders_per_subnet, &answers, &draw_times).is_conclusive()
+    })
+}
 
-    fn describe_successors(&self, peering: &Peering, fetcher: &Fetcher) -> Vec<String> {
-        if self.successors.is_empty() {
-            let candidates = self.list_candidates(peering, fetcher);
-            return vec![format!(
-                "{} bodies and {} intervals of certificates need a quorum of peers, or a --successor: of {} dialable peers, {} announce \
-                 them and {} have passed the challenge",
-                count_missing(&self.custody.body_heights, &RangeSet::new()),
-                count_missing(&self.custody.certificate_intervals, &RangeSet::new()),
-                candidates.len(),
-                candidates.iter().filter(|(_, peer)| self.claims_custody(peer)).count(),
-                candidates.iter().filter(|(connection, peer)| self.has_passed(*connection, peer)).count(),
-            )];
-        }
-        let describe = |addresses: &Vec<SocketAddr>| {
-            Some(format!("{} {}", addresses.first()?, self.describe_successor(peering, fetcher, addresses)?))
-        };
-        self.successors.iter().filter_map(describe).collect()
-    }
-
-    fn describe_successor(
-        &self,
-        peering: &Peering,
-        fetcher: &Fetcher,
-        addresses: &[SocketAddr],
-    ) -> Option<String> {
-        let Some((connection, peer)) = find_named_peer(peering, fetcher, addresses) else {
-            return Some(
-                "is not connected; it must be the peer address of another node of this network".to_owned(),
-            );
-        };
-        let body_count = count_missing(&self.custody.body_heights, &peer.announcement.raw_heights);
-        let header_count = self.custody.end_height.saturating_sub(peer.get_next_height());
-        Some(match self.readbacks.get(&connection) {
-            _ if peer.is_temporary => {
-                "is no successor: it is leaving, temporary, an archive, or of release 0.1.0".to_owned()
-            }
-            _ if !self.claims_custody(peer) => {
-                format!("lacks {body_count} bodies and {header_count} headers")
-            }
-            Some(readback) if readback.has_passed(&self.custody, peer) => return None,
-            Some(readback) => {
-                let (body_count, interval_count) = readback.count_unplanned(&self.custody);
-                let slice_count = readback.count_unplanned_slices(&self.custody, peer);
-                format!(
-                    "has yet to send back {body_count} bodies, {slice_count} slices and {interval_count} intervals of \
-                     certificates"
-                )
-            }
-            None => "awaits its challenge".to_owned(),
-        })
-    }
+/// Whether more of all known peers agree than can be liars, and most of those that would fetch bodies.
+///
+/// A peer declares its own role, so the `storage` nodes stay in the first total.
+fn is_majority_of_network(node: &NodeState, peering: &Peering, answers: &[(&Peer, bool)]) -> bool {
+    let count_votes = |is_counted: fn(&Peer) -> bool| {
+        let connected = answers.iter().filter(|&&(peer, agrees)| agrees || is_counted(peer));
+        // The peers that remain during an outage may all lie, so a failed dial removes no voter.
+        let absent = peering.iter_unconnected_records().map(|record| (record.address.ip(), false));
+        let known =
+            Vec::from_iter(connected.map(|&(peer, agrees)| (peer.info.address.ip(), agrees)).chain(absent));
+        Votes::count_answers(node.config.max_holders_per_subnet, known.into_iter())
+    };
+    count_votes(|_| true).exceeds_liar_fraction() && count_votes(|peer| !peer.has_storage_role).is_majority()
 }
 
 fn find_named_peer<'a>(

@@ -3,11 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cistern_code::certificates::{HeightMask, get_interval_heights};
-use cistern_code::{Buffer, SliceId};
+use cistern_code::Buffer;
 use rand::RngExt;
 use rangemap::RangeSet;
 
+use super::custody::{Custody, count_missing};
 use crate::fetch::{Need, Peer, PendingRequest, Priority, Requester};
 use crate::peers::Peering;
 use crate::state::fetcher::Fetcher;
@@ -26,33 +26,6 @@ const MAX_OPEN_REQUEST_COUNT: usize = 4;
 /// A drawn successor is asked for about this many runs of the bodies, and as many intervals of the certificates.
 const SAMPLE_COUNT: u64 = 8;
 
-/// The data for which a leaving node needs successors.
-#[derive(Debug, Default)]
-pub(super) struct Custody {
-    /// The node's next height when the drain began. Later blocks have come from peers, which do not count on it.
-    pub end_height: u64,
-    pub body_heights: RangeSet<u64>,
-    pub certificate_intervals: RangeSet<u64>,
-    pub slice: SliceId,
-    /// The epochs that have a slice here, are not wholly raw, and were not found saved.
-    pub slice_epochs: RangeSet<u64>,
-}
-
-impl Custody {
-    pub(super) fn is_slice_claimed(&self, peer: &Peer) -> bool {
-        peer.announcement.slice == self.slice
-            && !peer.is_provisional()
-            && count_missing(&self.slice_epochs, &peer.announcement.slice_epochs) == 0
-    }
-
-    fn list_certificates(&self, node: &NodeState, interval: u64) -> HeightMask {
-        let raw_heights = node.local.certificates.get_summary(interval).raw_heights;
-        get_interval_heights(interval)
-            .filter(|&height| height < self.end_height && raw_heights.contains(height))
-            .collect()
-    }
-}
-
 #[derive(Debug, Default)]
 pub(super) struct Readback {
     /// The bodies, intervals and slices that have entered `queue`, or that the sample omits.
@@ -63,7 +36,7 @@ pub(super) struct Readback {
     queue: VecDeque<(Request, u64, Option<RequestId>)>,
     is_planning: bool,
     /// A successor that has failed is asked for everything, or it could refuse until it gets a sample that it holds.
-    has_failed: bool,
+    pub has_failed: bool,
     pub retry_at: Duration,
 }
 
@@ -89,6 +62,11 @@ impl Readback {
             count_missing(&custody.body_heights, &self.planned_heights),
             count_missing(&custody.certificate_intervals, &self.planned_intervals),
         )
+    }
+
+    /// The custody has gained certificates of `interval`.
+    pub(super) fn repeat_interval(&mut self, interval: u64) {
+        self.planned_intervals.remove(interval..interval + 1);
     }
 
     /// The successor could relay the open requests to this node once that serves again.
@@ -229,8 +207,4 @@ fn select_gap(
     let start = (gap.start + fetcher.rng.random_range(0..=max_skipped_count)).min(gap.end - 1);
     planned.extend((start > gap.start).then_some(gap.start..start));
     Some(start..gap.end)
-}
-
-pub(super) fn count_missing(required: &RangeSet<u64>, present: &RangeSet<u64>) -> u64 {
-    required.iter().flat_map(|run| present.gaps(run)).map(|gap| gap.end - gap.start).sum()
 }

@@ -8,16 +8,17 @@ impl Protocol {
             return self.pruner.discard_read_epoch(&self.node, &mut self.actions, &self.streams);
         }
         let Self { node, peering, fetcher, actions, .. } = self;
-        let imported_epoch = (self.coverage.imports.epoch)
+        let lost_epoch = self.drain.as_ref().and_then(|drain| drain.find_lost_epoch(node));
+        let restored_epoch = (lost_epoch.or(self.coverage.imports.epoch))
             .filter(|&epoch| self.rebuild.is_complete(epoch) && !node.local.has_all_bodies(epoch));
-        let decoded_epoch = self.rebuild.find_unproven_partial_epoch(node).or(imported_epoch);
+        let decoded_epoch = self.rebuild.find_unproven_partial_epoch(node).or(restored_epoch);
         let partial_epoch = self.saver.review_decoded_epoch(node, peering, fetcher, decoded_epoch);
         self.pruner.poll(node, actions, &self.rebuild, &self.streams, partial_epoch);
     }
 
     pub(super) fn poll_proofs(&mut self, is_tick: bool) {
+        self.poll_drain();
         let Self { node, peering, fetcher, actions, .. } = self;
-        self.drain.iter_mut().for_each(|drain| drain.poll(node, peering, fetcher, actions));
         self.coverage.poll(node, peering, fetcher, actions, &self.rebuild, &mut self.reads, is_tick);
         self.poll_tour(is_tick);
     }

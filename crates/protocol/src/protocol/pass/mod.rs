@@ -37,6 +37,7 @@ impl Protocol {
         }
         if is_review {
             self.review_role();
+            self.limit_sync_heights();
             self.review_headers();
             self.review_plan();
         }

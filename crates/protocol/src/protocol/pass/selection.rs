@@ -1,5 +1,6 @@
 //! Selecting the sealed epochs to fetch, from what the store, the streams and the durability checks need.
 
+use crate::durability::list_handover_heights;
 use crate::history::admission::Preemption;
 use crate::protocol::Protocol;
 use crate::state::repair_lists::request_repair_lists;
@@ -20,8 +21,9 @@ impl Protocol {
         self.needs.preemption.update_store_wait(node, fetcher, &self.rebuild, deferred_epochs);
         self.needs.window.select_epochs(node, fetcher, &self.rebuild, deferred_epochs);
         self.coverage.imports.review_epochs(node, &self.rebuild, &mut fetcher.rng);
-        let imported_epoch = self.coverage.imports.epoch;
-        self.needs.checked_epoch = self.needs.checked_epoch.or(imported_epoch);
+        let lost_epoch = self.drain.as_ref().and_then(|drain| drain.find_lost_epoch(node));
+        let restored_epoch = lost_epoch.or(self.coverage.imports.epoch);
+        self.needs.checked_epoch = self.needs.checked_epoch.or(restored_epoch);
         self.needs.update(
             node,
             peering,
@@ -34,8 +36,9 @@ impl Protocol {
         );
         self.bodies.probe.retain_verified_epochs(node, fetcher, &mut self.needs.reserve_blocked_epochs);
         self.needs.idle_epochs.extend(self.postponement.get_unavailable_epochs().iter().cloned());
-        let background_epochs = self.manifests.verifier.epoch.into_iter().chain(imported_epoch);
+        let background_epochs = self.manifests.verifier.epoch.into_iter().chain(restored_epoch);
         self.needs.idle_epochs.extend(background_epochs.map(|epoch| epoch..epoch + 1));
+        self.needs.handover_heights = list_handover_heights(node, peering, fetcher);
         self.needs.watch_raw_progress(node, fetcher, &self.bodies);
         self.coverage.follow_join(&mut self.manifests.join);
         self.coverage.review_needs(

@@ -10,15 +10,17 @@ use super::network::Behavior::*;
 use super::network::*;
 use crate::common::*;
 
-const LEAVING_CAPABILITIES: u64 = TEMPORARY_PEERS_CAPABILITY | TEMPORARY_PEER_FLAG | DRAIN_CAPABILITY;
+pub const LEAVING_CAPABILITIES: u64 = TEMPORARY_PEERS_CAPABILITY | TEMPORARY_PEER_FLAG | DRAIN_CAPABILITY;
 
 /// Returns a leaving node with one raw epoch, which has named its first `successor_count` peers.
-fn start_drain(successor_count: u8) -> Network {
+pub fn start_drain(successor_count: u8) -> Network {
     start_drain_with_inventory(successor_count, create_inventory(0..2))
 }
 
-fn start_drain_with_inventory(successor_count: u8, inventory: Inventory) -> Network {
-    let mut network = Network::new(1, inventory);
+pub fn start_drain_with_inventory(successor_count: u8, inventory: Inventory) -> Network {
+    let mut network = Network::with_config(1, inventory, |config| {
+        config.certificate_schedule = cistern_ledger::CertificateSchedule::from_interval(1).ok()
+    });
     (network.answers_pings, network.dial_failure) = (true, Some(DialFailure::Rejected));
     let addresses =
         (1..=successor_count).map(|index| vec![([127, 1, index, 1], 1000 + u16::from(index)).into()]);
@@ -26,7 +28,7 @@ fn start_drain_with_inventory(successor_count: u8, inventory: Inventory) -> Netw
     network
 }
 
-fn is_drained_after(network: &mut Network, duration_s: u64) -> bool {
+pub fn is_drained_after(network: &mut Network, duration_s: u64) -> bool {
     network.edit_announcements(|announcement| {
         announcement.tip = create_stored_state(2, Inventory::default()).tip
     });
@@ -136,10 +138,8 @@ fn node_serves_nothing_during_the_challenge() {
 #[test]
 fn successor_must_send_the_raw_certificates_back() {
     for behavior in [Honest, Corrupt] {
-        let (mut network, heights) = (start_drain(1), HeightMask::from_iter([1]));
-        network.inventory.raw_heights.clear();
-        network.inventory.saved_epochs = create_set(0..1);
-        network.publish_inventory();
+        let (mut network, heights) =
+            (start_drain_with_inventory(1, Inventory::default()), HeightMask::from_iter([1]));
         let summary = IntervalSummary { raw_heights: heights, ..IntervalSummary::default() };
         network
             .events

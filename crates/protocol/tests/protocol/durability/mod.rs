@@ -5,6 +5,8 @@ mod consumers;
 mod copied_shards;
 mod copied_slices;
 mod drain;
+mod drain_custody;
+mod drain_successors;
 mod imports;
 mod join_state;
 mod network;

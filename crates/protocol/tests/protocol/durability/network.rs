@@ -83,6 +83,7 @@ pub struct Network {
     pub max_socket_count: usize,
     /// How every other dial ends. With `None` it stays in progress.
     pub dial_failure: Option<DialFailure>,
+    pub dial_delay: Duration,
     /// Every peer that sends a correct payload holds the shard of this bundle whose index is its connection id.
     pub bundle: Option<CertificateBundle>,
     /// How each decoded bundle was to be retained.
@@ -155,6 +156,7 @@ impl Network {
             socket_count: 0,
             max_socket_count: 0,
             dial_failure: None,
+            dial_delay: Duration::ZERO,
             bundle: None,
             bundle_retentions: Vec::new(),
             records: Vec::new(),
@@ -263,6 +265,11 @@ impl Network {
         }
     }
 
+    /// The outcome that reports the chain with which the node has started.
+    pub fn describe_chain(&self) -> Outcome {
+        Outcome::ChainChanged { tip: self.stored.tip, sealed: self.stored.epochs.clone() }
+    }
+
     pub fn get_status(&self) -> Status {
         self.protocol.get_status(get_clocks(self.elapsed))
     }
@@ -303,11 +310,17 @@ impl Network {
                         self.max_socket_count = self.max_socket_count.max(self.socket_count);
                     }
                     Action::Dial(address) => {
-                        self.events.extend(self.dial_failure.map(|kind| Event::DialFailed {
+                        let event = self.dial_failure.map(|kind| Event::DialFailed {
                             address,
                             kind,
                             cause: String::new(),
-                        }))
+                        });
+                        match self.dial_delay {
+                            Duration::ZERO => self.events.extend(event),
+                            delay => {
+                                self.delayed_events.extend(event.map(|event| (self.elapsed + delay, event)))
+                            }
+                        }
                     }
                     Action::Send {
                         connection,

@@ -27,7 +27,7 @@ fn create_raw_holder(epoch_count: u64) -> Network {
     network
 }
 
-fn add_listeners(network: &mut Network, indices: Range<u8>, behavior: Behavior) -> &mut Network {
+pub fn add_listeners(network: &mut Network, indices: Range<u8>, behavior: Behavior) -> &mut Network {
     network.listeners.extend(indices.clone().map(|index| (index, (index, behavior))));
     network.add_records(indices)
 }
@@ -155,7 +155,7 @@ fn search_for_certificate_shards_does_not_keep_an_audit_from_dialing() {
 }
 
 /// Returns a node with saved epochs, and 20 certificates that exceed the cap if `is_raw` and are else pruned.
-fn create_certificate_holder(is_raw: bool) -> Network {
+pub fn create_certificate_holder(is_raw: bool) -> Network {
     let epochs = create_set(0..200);
     let inventory = Inventory { slice_epochs: epochs.clone(), saved_epochs: epochs, ..Inventory::default() };
     let mut network = Network::with_config(200, inventory, |config| {

@@ -241,6 +241,8 @@ impl Shards {
         self.read_failure_times.retain(|interval, _| self.read_intervals.contains(interval));
         self.audit.poll(node, fetcher, self.audit_count);
         self.is_pruning = node.local.certificates.status.unsaved_certificate_bytes > MAX_EXCESS_BYTES
+            // A successor that has adopted the shard of an interval never fetches it raw.
+            || peering.is_leaving()
             || !self.cursors[Purpose::Prune as usize].has_failed
                 && self.fetches.iter().any(|fetch| fetch.purpose == Purpose::Prune);
         self.review_witnesses(node, peering, actions);

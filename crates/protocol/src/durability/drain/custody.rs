@@ -1,0 +1,154 @@
+//! The data for which a leaving node needs successors: all that its store requires, unless the network has saved it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use cistern_code::SliceId;
+use cistern_code::certificates::{HeightMask, get_interval_heights};
+use rangemap::RangeSet;
+
+use crate::fetch::Peer;
+use crate::ranges::subtract_ranges;
+use crate::state::config::Role;
+use crate::state::local::LocalChain;
+use crate::state::node::NodeState;
+
+#[derive(Debug, Default)]
+pub(super) struct Custody {
+    /// The end of the bodies, and of the headers that the store had when the drain began. Later headers and their
+    /// certificates have come from peers.
+    pub end_height: u64,
+    /// Whether damage or an unlinked pin hides stored headers.
+    pub has_hidden_headers: bool,
+    pub body_heights: RangeSet<u64>,
+    /// Those of `body_heights` that the store cannot read.
+    pub lost_heights: RangeSet<u64>,
+    /// The heights of the raw certificates of each interval that has a scheduled one below `end_height`.
+    certificate_heights: BTreeMap<u64, HeightMask>,
+    pub certificate_intervals: RangeSet<u64>,
+    pub slice: SliceId,
+    /// The epochs that have a slice here, and not all bodies.
+    pub slice_epochs: RangeSet<u64>,
+    /// Those of `slice_epochs` whose slice the store cannot read.
+    pub lost_slice_epochs: RangeSet<u64>,
+}
+
+impl Custody {
+    pub(super) fn new(node: &NodeState, min_end_height: u64) -> Self {
+        let (local, inventory) = (&node.local, node.local.get_inventory());
+        let mut body_heights = list_required_heights(local);
+        let end_height = (body_heights.last().map_or(0, |heights| heights.end))
+            .max(inventory.required.hidden_end_height)
+            .max(min_end_height);
+        let (proven_epochs, saved_epochs) = node.proofs.list_drain_evidence(node.get_time());
+        for epochs in proven_epochs.iter().filter(|epochs| epochs.end <= local.get_epoch_count()) {
+            body_heights.remove(local.get_heights(epochs.start).start..local.get_heights(epochs.end - 1).end);
+        }
+        let raw_epochs = RangeSet::from_iter(local.iter_contained_epochs(&body_heights));
+        let slice_epochs = subtract_ranges(&list_required_slices(local), &(&raw_epochs | &saved_epochs));
+        let intervals = local.certificates.held_intervals.iter().cloned().flatten();
+        let certificate_heights = BTreeMap::from_iter(
+            (intervals.map(|interval| (interval, local.certificates.get_summary(interval).raw_heights)))
+                .filter(|&(interval, heights)| {
+                    iter_scheduled(node, interval, heights, end_height).next().is_some()
+                }),
+        );
+        Self {
+            end_height,
+            has_hidden_headers: inventory.required.hidden_end_height > 0,
+            lost_heights: subtract_ranges(&body_heights, &inventory.raw_heights),
+            body_heights,
+            certificate_intervals: certificate_heights
+                .keys()
+                .map(|&interval| interval..interval + 1)
+                .collect(),
+            certificate_heights,
+            slice: node.slice,
+            lost_slice_epochs: subtract_ranges(&slice_epochs, &inventory.slice_epochs),
+            slice_epochs,
+        }
+    }
+
+    /// Whether a readback of this custody covers `other`.
+    pub(super) fn contains(&self, other: &Self) -> bool {
+        (self.end_height, self.slice, self.is_readable())
+            == (other.end_height, other.slice, other.is_readable())
+            && count_missing(&other.body_heights, &self.body_heights) == 0
+            && count_missing(&other.slice_epochs, &self.slice_epochs) == 0
+            && other.iter_extended_intervals(self).next().is_none()
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.end_height == 0 && self.slice_epochs.is_empty()
+    }
+
+    /// Whether the node can read all of it, and so check what a successor sends back.
+    pub(super) fn is_readable(&self) -> bool {
+        !self.has_hidden_headers && self.lost_heights.is_empty() && self.lost_slice_epochs.is_empty()
+    }
+
+    pub(super) fn is_slice_claimed(&self, peer: &Peer) -> bool {
+        peer.announcement.slice == self.slice
+            && !peer.is_provisional()
+            && count_missing(&self.slice_epochs, &peer.announcement.slice_epochs) == 0
+    }
+
+    pub(super) fn list_certificates(&self, node: &NodeState, interval: u64) -> HeightMask {
+        iter_scheduled(node, interval, self.certificate_heights[&interval], self.end_height).collect()
+    }
+
+    /// The intervals with a certificate that `previous` lacks.
+    pub(super) fn iter_extended_intervals(&self, previous: &Self) -> impl Iterator<Item = u64> {
+        self.certificate_heights.iter().filter_map(|(&interval, &heights)| {
+            let previous_heights = previous.certificate_heights.get(&interval).copied().unwrap_or_default();
+            let new_heights = previous.end_height..self.end_height.min(get_interval_heights(interval).end);
+            let added_height =
+                (heights - previous_heights).find_next_height(get_interval_heights(interval).start);
+            (!new_heights.is_empty() || added_height.is_some_and(|height| height < self.end_height))
+                .then_some(interval)
+        })
+    }
+}
+
+/// Those of `heights` that successors fetch. The network keeps no certificate outside the schedule.
+fn iter_scheduled(
+    node: &NodeState,
+    interval: u64,
+    heights: HeightMask,
+    end_height: u64,
+) -> impl Iterator<Item = u64> {
+    let (schedule, Range { start, end }) =
+        (&node.config.certificate_schedule, get_interval_heights(interval));
+    (start..if heights.is_empty() { start } else { end.min(end_height) }).filter(move |&height| {
+        heights.contains(height)
+            && schedule.as_ref().is_none_or(|schedule| schedule.requires_certificate(height))
+    })
+}
+
+fn list_required_heights(local: &LocalChain) -> RangeSet<u64> {
+    &local.get_inventory().raw_heights | &local.get_inventory().required.raw_heights
+}
+
+fn list_required_slices(local: &LocalChain) -> RangeSet<u64> {
+    let inventory = local.get_inventory();
+    match local.role {
+        Role::Reader => inventory.slice_epochs.clone(),
+        Role::Full | Role::Storage => &inventory.slice_epochs | &inventory.required.slice_epochs,
+    }
+}
+
+/// The height from which on a leaving node fetches nothing, so that its custody is finite.
+///
+/// Its last bodies have a proof only once their epoch is sealed and rebuilt, which `may_complete_epoch` allows.
+pub(crate) fn find_sync_end_height(local: &LocalChain, may_complete_epoch: bool) -> u64 {
+    let required_heights = list_required_heights(local);
+    let slice_end_height =
+        list_required_slices(local).last().map_or(0, |epochs| local.get_heights(epochs.end).start);
+    let end_height = required_heights.last().map_or(0, |heights| heights.end).max(slice_end_height);
+    let last_epoch = local.get_epoch(local.find_epoch(end_height)).filter(|_| !may_complete_epoch);
+    last_epoch.map_or(end_height, |epoch| epoch.first_height)
+}
+
+pub(super) fn count_missing(required: &RangeSet<u64>, present: &RangeSet<u64>) -> u64 {
+    required.iter().flat_map(|run| present.gaps(run)).map(|gap| gap.end - gap.start).sum()
+}

@@ -1,0 +1,168 @@
+//! What a leaving node must hand over, and what releases it from that.
+
+use std::time::Duration;
+
+use cistern_code::certificates::{HeightMask, IntervalSummary};
+use cistern_protocol::peers::TEMPORARY_PEERS_CAPABILITY;
+use cistern_protocol::*;
+
+use super::drain::*;
+use super::network::Behavior::*;
+use super::network::*;
+use super::visits::{add_listeners, create_certificate_holder};
+use crate::common::*;
+
+fn describe_missing(network: &Network) -> String {
+    network.protocol.get_drain_status().missing.join("; ")
+}
+
+fn set_raw_certificates(network: &mut Network, heights: &[u64]) {
+    let summary = IntervalSummary { raw_heights: heights.iter().copied().collect(), ..Default::default() };
+    network
+        .events
+        .push(Event::Outcome(Outcome::Certificate(CertificateOutcome::Changed(vec![(0, summary)]))));
+}
+
+#[test]
+fn bodies_of_a_hidden_chain_are_handed_over_once_it_returns() {
+    let required = Box::new(RequiredData { hidden_end_height: 2, ..Default::default() });
+    let mut network = Network::new(1, Inventory { required, ..create_inventory(0..2) });
+    network.events.push(Event::Outcome(Outcome::ChainChanged { tip: None, sealed: Vec::new() }));
+    network.run_for(1).protocol.start_drain(vec![vec![([127, 1, 1, 1], 1001).into()]]);
+    assert!(!is_drained_after(&mut network, 5));
+    network.events.push(Event::Outcome(network.describe_chain()));
+    network.inventory.required.hidden_end_height = 0;
+    network.publish_inventory();
+    assert!(!is_drained_after(&mut network, 5));
+    assert!(is_drained_after(network.add_raw_holders(0..1, Honest), 5));
+    assert!(network.requests.contains(&Request::Bodies { heights: 0..2 }));
+}
+
+#[test]
+fn lost_bodies_block_a_drain_until_their_epoch_is_rebuilt_and_proven() {
+    for (behavior, expected) in [(Busy, false), (Honest, true)] {
+        let required = Box::new(RequiredData { raw_heights: create_set(0..2), ..Default::default() });
+        let mut network = start_drain_with_inventory(1, Inventory { required, ..create_inventory(0..0) });
+        assert_eq!(is_drained_after(network.add_holders(100..112, behavior), 30), expected);
+        let missing = describe_missing(&network);
+        assert_eq!(missing.contains("2 raw bodies, from height 0 on, are damaged"), !expected, "{missing}");
+        assert!(!missing.contains("add nodes") && network.inventory.raw_heights.is_empty(), "{missing}");
+    }
+}
+
+#[test]
+fn last_bodies_are_released_by_a_proof_of_their_epoch_once_it_is_sealed() {
+    let mut network = Network::new(1, Inventory { raw_heights: create_set(0..1), ..Inventory::default() });
+    network.answers_pings = true;
+    network.protocol.start_drain(vec![vec![([127, 1, 1, 1], 1001).into()]]);
+    assert!(is_drained_after(network.add_holders(100..112, Honest), 30), "{}", describe_missing(&network));
+    assert_eq!(network.pruned_epochs, [0]);
+}
+
+#[test]
+fn lost_slice_blocks_a_drain_until_an_audit_finds_its_epoch_saved() {
+    let required = Box::new(RequiredData { slice_epochs: create_set(0..1), ..Default::default() });
+    let mut network = start_drain_with_inventory(1, Inventory { required, ..Inventory::default() });
+    assert!(!is_drained_after(network.add_holders(100..101, Honest), 20));
+    assert!(describe_missing(&network).contains("1 slices, from epoch 0 on, are damaged"));
+    assert!(is_drained_after(network.add_holders(101..112, Honest), 30));
+}
+
+#[test]
+fn saved_mark_releases_no_slice() {
+    for (holder_count, expected) in [(4, false), (12, true)] {
+        let inventory = Inventory { saved_epochs: create_set(0..1), ..create_inventory(0..0) };
+        let mut network = start_drain_with_inventory(1, inventory);
+        assert_eq!(is_drained_after(network.add_holders(100..100 + holder_count, Honest), 30), expected);
+    }
+}
+
+#[test]
+fn audit_releases_a_slice_only_while_it_is_recent() {
+    let mut network = start_drain_with_inventory(1, create_inventory(0..0));
+    assert!(is_drained_after(network.add_holders(100..112, Honest), 30));
+    network.step = Duration::from_millis(200);
+    assert!(is_drained_after(&mut network, 620));
+    network.events.extend((4..=12).map(|index| Event::Disconnected(ConnectionId(index))));
+    assert!(!is_drained_after(&mut network, 620));
+}
+
+#[test]
+fn leaving_node_fetches_no_later_body_and_hands_over_any_that_it_gets() {
+    let mut network = start_drain(1);
+    let tip = create_stored_state(4, Inventory::default()).tip;
+    network.events.push(Event::Outcome(Outcome::ChainChanged { tip, sealed: Vec::new() }));
+    network.events.push(Event::StreamOpened { stream: StreamId(1), heights: 3..4 });
+    assert!(!is_drained_after(network.add_raw_holders(0..1, Late(Duration::from_secs(1))), 0));
+    network.run_for(1).add_raw_holders(1..2, Honest).edit_announcements(|announcement| {
+        (announcement.tip, announcement.raw_heights) = (tip, create_set(0..4));
+    });
+    assert!(network.run_for(10).protocol.get_drain_status().is_drained);
+    assert_eq!(network.inventory.raw_heights, create_set(0..2));
+
+    network.inventory.raw_heights.insert(2..3);
+    network.publish_inventory();
+    assert!(!network.run_steps(STEP).protocol.get_drain_status().is_drained);
+    assert!(describe_missing(network.run_for(5)).contains("lacks 1 bodies"));
+}
+
+#[test]
+fn certificate_that_arrives_after_its_readback_is_read_back_too() {
+    let mut network = start_drain_with_inventory(1, Inventory::default());
+    set_raw_certificates(&mut network, &[1]);
+    assert!(is_drained_after(network.add_holders(0..1, Honest), 5));
+    set_raw_certificates(&mut network, &[0, 1]);
+    network.behaviors.insert(ConnectionId(1), Corrupt);
+    assert!(!is_drained_after(&mut network, 5));
+}
+
+#[test]
+fn certificates_outside_the_schedule_need_no_successor() {
+    let mut network = Network::with_config(4, Inventory::default(), |config| {
+        config.certificate_schedule = Some(cistern_ledger::CertificateSchedule::from_interval(5).unwrap());
+    });
+    set_raw_certificates(&mut network, &[3, 5]);
+    network.run_for(1).protocol.start_drain(vec![vec![([127, 1, 1, 1], 1001).into()]]);
+    let tip = create_stored_state(8, Inventory::default()).tip;
+    network.add_holders(0..1, Honest).edit_announcements(|announcement| announcement.tip = tip);
+    assert!(network.run_for(5).protocol.get_drain_status().is_drained);
+    assert!(
+        network
+            .requests
+            .contains(&Request::Certificates { interval: 0, heights: HeightMask::from_iter([5]) })
+    );
+}
+
+#[test]
+fn leaving_node_seeks_a_proof_for_certificates_that_barely_exceed_the_cap() {
+    let mut network = create_certificate_holder(true);
+    let heights = network.bundle.as_ref().unwrap().get_heights();
+    let summary = IntervalSummary { coded_heights: heights, raw_heights: heights, excess_bytes: 1 };
+    network
+        .events
+        .push(Event::Outcome(Outcome::Certificate(CertificateOutcome::Changed(vec![(0, summary)]))));
+    assert_eq!(add_listeners(&mut network, 1..140, Honest).run_for(20).bundle_retentions, []);
+    network.protocol.start_drain(Vec::new());
+    assert_eq!(network.run_for(60).bundle_retentions, [BundleRetention::Shard]);
+}
+
+#[test]
+fn part_of_an_epoch_is_fetched_only_from_a_leaving_peer_and_among_too_few_holders() {
+    for (capabilities, holder_count, expected) in [
+        (LEAVING_CAPABILITIES, 1, true),
+        (TEMPORARY_PEERS_CAPABILITY, 1, false),
+        (LEAVING_CAPABILITIES, MIN_SAVED_SLICES, false),
+    ] {
+        let mut network = Network::new(1, create_inventory(0..0));
+        (network.answers_pings, network.dial_failure) = (true, Some(DialFailure::Rejected));
+        set_capabilities(&mut network.add_records(10..11).add_holders(0..1, Honest).events, capabilities);
+        network.edit_announcements(|announcement| announcement.raw_heights = create_set(1..2));
+        network.add_holders(1..1 + holder_count, Honest).run_for(15);
+        assert_eq!(
+            network.requests.contains(&Request::Bodies { heights: 1..2 }),
+            expected,
+            "{capabilities}, {holder_count}"
+        );
+        assert_eq!(network.inventory.raw_heights.contains(&1), expected);
+    }
+}
