@@ -291,7 +291,8 @@ bottleneck and its cores were full: the median holder's machine went from 57% to
 The question for the second run: with refusals limited, and undialable joiners introduced to each other, do all joiners become ready, and at what ratio? It takes
 3 cores a machine to stay under 80%.
 
-All did, at 95e28305; `docs/scale.md` has the figures. Machines 0 to 16 and 282 to 289 lost power 127 s into the run, for good. The guess on cores was wrong: the median honest machine still reached 83%, with
+All did, at 95e28305, with a p99 of 523 s against a limit of 185 s. The medians were 220 to 234 s for dialable joiners and 428 s for undialable ones, and 19 of 2,411 holders lost readiness.
+Machines 0 to 16 and 282 to 289 lost power 127 s into the run, for good. The guess on cores was wrong: the median honest machine still reached 83%, with
 a fifth of that stolen by its host, and the liars' were full, since each ban restarts a poisoner.
 
 - A sampled machine's joiners dialed 12 to 16 times a second, not 45. That gain was not isolated from the other changes between the builds, and the first run has no end to compare with.
@@ -301,7 +302,7 @@ a fifth of that stolen by its host, and the liars' were full, since each ban res
 - 167 of the 500 dialable joiners passed the storage cap, by 81 MB at the median and 205 MB at most, and no undialable one did. Their logs were not kept. The sizes fit one saved epoch that was stored raw. The guess is the
   rule for [partitions](bugs/partition_fetches_saved_history.md): these nodes finished while no holder had a free slot, so they saw too few slices to call the epoch saved.
 
-There was no third run. A fair division of slots, or releasing a holder whose 12 droplets are used, is the next design to try.
+[A later run](stampede-time.md) kept the counters and logs. A fair division of slots, or releasing a holder whose 12 droplets are used, is the next design to try.
 
 ### The long haul
 
