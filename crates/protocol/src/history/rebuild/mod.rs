@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use cistern_code::statement::Refutation;
 use cistern_code::{Buffer, DecodeEvent, DropletId, SliceId, SolveResult};
+use indexmap::IndexSet;
 use rangemap::RangeSet;
 
 use self::fetch::{EpochFetch, Source};
@@ -55,7 +56,7 @@ pub(crate) struct Rebuild {
     next_offer_at: Duration,
     holders: Holders,
     /// The joiners that have sent an offer or a symbol since the last pass.
-    free_joiners: Vec<ConnectionId>,
+    free_joiners: IndexSet<ConnectionId>,
     /// The droplets that partners have forwarded to each epoch's decoder, until that is closed. Only a manifest vouches
     /// for them, so their senders are never banned for what the headers reject.
     forwarded: BTreeSet<(u64, Source)>,
@@ -216,7 +217,7 @@ impl Rebuild {
         self.fetches.values_mut().for_each(|fetch| fetch.note_free_holder(source));
         let is_forwarded = self.forwarded.contains(&(epoch, (source, droplet)));
         if droplet.get_symbol().is_some() || is_forwarded {
-            self.free_joiners.push(source);
+            self.free_joiners.insert(source);
         }
         if is_forwarded && matches!(events, [DecodeEvent::Retained { .. }, ..]) {
             self.holders.crowd.record_symbol(node.get_time(), source, true);

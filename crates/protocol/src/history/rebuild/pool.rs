@@ -122,7 +122,7 @@ impl Rebuild {
                 droplet.slice < node.config.coding.slice_count && droplet.slot < SLICE_DROPLET_COUNT
             });
             offered.extend(droplets.take(MAX_OFFERED_FACTOR * usize::from(*symbol_count) - offered.len()));
-            self.free_joiners.push(connection);
+            self.free_joiners.insert(connection);
         }
     }
 

@@ -44,6 +44,7 @@ impl Rebuild {
         streams: &Streams,
         is_tick: bool,
     ) {
+        let free_joiners = Vec::from_iter(self.free_joiners.drain(..));
         self.close_unneeded_fetches(node, fetcher, actions, epochs, disk_epoch);
         let active_epochs = self.divide_memory(node, fetcher, actions, epochs, disk_epoch, streams);
         let Some(first_epoch) = active_epochs.first() else { return };
@@ -61,7 +62,6 @@ impl Rebuild {
         let (mut missing_bytes, mut are_earlier_stalled) = (0, true);
         let mut later_bytes: u64 =
             active_epochs.iter().map(|epoch| self.fetches[epoch].count_requestable_bytes()).sum();
-        let free_joiners = std::mem::take(&mut self.free_joiners);
         for epoch in &active_epochs {
             let fetch = self.fetches.get_mut(epoch).expect("active epochs are open");
             later_bytes -= fetch.count_requestable_bytes();

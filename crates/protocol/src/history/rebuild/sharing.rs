@@ -74,7 +74,7 @@ impl Rebuild {
             fetch
                 .symbol_offers
                 .insert(connection, (0..fetch.symbol_count.into()).filter(is_offered).collect());
-            self.free_joiners.push(connection);
+            self.free_joiners.insert(connection);
         }
     }
 

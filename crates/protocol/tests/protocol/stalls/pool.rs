@@ -126,3 +126,29 @@ fn slow_pool_does_not_keep_an_epoch_from_a_holder_of_the_previous_release() {
     });
     assert!(holder.is_some() && asked_at.is_some(), "{holder:?}");
 }
+
+#[test]
+fn offers_for_an_epoch_that_waits_for_its_consumer_take_no_memory() {
+    let (mut network, partner) = create_crowd();
+    network.schedule_event(Duration::ZERO, Event::StreamOpened { stream: StreamId(1), heights: 0..1 });
+    let mut is_open = false;
+    network.run_for(1.0, |network, action| {
+        is_open &= !matches!(action, Action::Run(Job::CloseDecoder { .. }));
+        if let Action::Run(Job::OpenDecoder { epoch, .. }) = action {
+            is_open = true;
+            let known_symbols = (0..create_config().coding.symbol_count).collect();
+            let result = Ok(OpenedDecoder { symbol_bytes: SYMBOL_BYTES, known_symbols });
+            network.send_outcome(Outcome::DecoderOpened { epoch, result });
+        }
+    });
+    assert!(is_open);
+    let mut send_offers = || {
+        for _ in 0..20_000 {
+            let offer = DropletOffer { epoch: 0, droplets: Vec::new(), arriving: Vec::new() };
+            network.send_control(Duration::ZERO, partner, Control::Droplets(offer));
+        }
+        network.run_for(0.1, |_, action| assert!(!matches!(action, Action::Run(Job::CloseDecoder { .. }))));
+    };
+    let heap_bytes = allocation_counter::measure(|| (0..5).for_each(|_| send_offers())).bytes_current;
+    assert!(heap_bytes < 64 << 10, "{heap_bytes}");
+}
