@@ -28,8 +28,8 @@ offer, which `a_node_that_has_its_slices_is_not_ready_before_it_has_reviewed_the
 ## A draw that cannot grow
 
 In fuzz seed 112, all honest nodes had dialed one node first. It had drawn only two clocks, one of them a liar's, so over 40% were
-later for good, and no address was left to dial. A node without a confirmation now counts its dialable inbound peers as drawn once it
-has no other address. They would be its only candidates if they disconnected, so liars gain nothing.
+later for good, and no address was left to dial. The first fix counted dialable inbound peers as drawn once the node had no other
+address. Liars defeated that by staying in its address book, so now [every draw includes them](drawn-peers.md).
 
 In seed 64, two of three seeds also had fast clocks. A network of that size may be too small for a conclusive draw, which is the cost
 above. So halfway through healing, the simulator synchronizes the correct clock of a node that is still stalled and has mostly wrong seeds.

@@ -98,6 +98,7 @@ block late. The node tells nginx so with `X-Accel-Buffering: no`.
 | A response | Its request's known size; 4 MiB of headers |
 | Unread responses; abandoned ones | 32 MiB each, in total |
 | Out-of-order headers | 16 MiB |
+| Unverified fork evidence; responses to fork checks | 32; 256 and one per connection |
 | Address records | 512 per response; 4,096 in total |
 | Unchecked manifest signatures | 32 per peer; 256 in total |
 | Bans; clock samples | 4,096; 256 |

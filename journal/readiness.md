@@ -88,7 +88,7 @@ them, and the chain makes at most 20 blocks in 10 of them: twice its pace.
 | `--trust-clock` | Always. |
 
 A confirmation survives restarts until the host reboots. Except with `--trust-clock`, it lapses when the clock steps, or when over 40% of
-the dialed peers report a later time. A node without seeds, such as the first of a network, is its own reference; if it has stored
+the [drawn peers](drawn-peers.md) report a later time for 60 s. The node is not ready during such a dispute. A node without seeds, such as the first of a network, is its own reference; if it has stored
 addresses, it waits for the clock of one peer.
 
 The age uses the latest of the local clock, the peers' median within the [address caps](../docs/durability.md#address-caps), and

@@ -109,7 +109,11 @@ impl Votes {
 
     /// Whether an honest group agrees, if the witnesses are the whole network.
     pub(crate) fn exceeds_liar_fraction(self) -> bool {
-        self.agreeing > MAX_LIAR_FRACTION * self.total + VOTE_TOLERANCE
+        self.exceeds_fraction(MAX_LIAR_FRACTION)
+    }
+
+    pub(crate) fn exceeds_fraction(self, fraction: f64) -> bool {
+        self.agreeing > fraction * self.total + VOTE_TOLERANCE
     }
 
     pub(crate) fn is_majority(self) -> bool {

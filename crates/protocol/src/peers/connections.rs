@@ -35,6 +35,8 @@ pub(super) struct Connection {
     pub observed_ip: Option<IpAddr>,
     /// Whether this node has itself reached the peer's key in the connection's subnet.
     pub is_dialable: bool,
+    /// For an inbound connection, when this node last drew its subnet.
+    pub drawn_at: Option<Duration>,
     pub last_activity_at: Duration,
     pub ping_sent_at: Option<Duration>,
     pub next_reachability_check_at: Duration,
@@ -75,6 +77,7 @@ impl Connection {
         let (subnet, is_introduced) = (Subnet::from_ip(address.ip()), introducer.is_some());
         Self {
             is_dialable: is_outbound,
+            drawn_at: None,
             info: PeerInfo {
                 key,
                 address,

@@ -223,8 +223,9 @@ impl Peering {
         if self.count_free_sockets(now) == 0 {
             return;
         }
-        let due =
-            find_candidates(now, &self.book, &self.get_usage(), self.is_urgent(), 1, &mut self.random).due;
+        let candidates =
+            find_candidates(now, &self.book, &self.get_usage(), self.is_urgent(), 1, &mut self.random);
+        let (population, due) = (self.measure_population(now, &candidates), candidates.due);
         // Half of the rotations skip reported addresses, of which liars may have made up the most.
         let prefers_confirmed =
             self.random.random_bool(0.5) && due.iter().any(|(_, entry)| !entry.source.is_gossip());
@@ -234,6 +235,7 @@ impl Peering {
         {
             self.start_dial(now, address, actions);
         }
+        self.draw_inbound_peers(now, population);
     }
 
     /// Whether a dial or an outbound handshake is in progress and not overdue.
@@ -309,6 +311,7 @@ impl Peering {
             if candidates.due.len() <= dial_count {
                 next_round_at = candidates.next_due_at.max(now + LIMITED_ROUND_INTERVAL / 4);
             }
+            let population = self.measure_population(now, &candidates);
             for address in rank_candidates(&candidates, usage, &mut self.random) {
                 if dial_count == 0 {
                     break;
@@ -322,6 +325,7 @@ impl Peering {
                     self.dialer.request_round();
                 }
             }
+            self.draw_inbound_peers(now, population);
         }
         self.dialer.next_round_at = self.dialer.next_round_at.min(next_round_at);
     }
@@ -365,7 +369,7 @@ impl Peering {
         dials.chain(self.iter_outbound_handshakes().map(|connection| connection.opened_at))
     }
 
-    fn iter_outbound_handshakes(&self) -> impl Iterator<Item = &Connection> {
+    pub(super) fn iter_outbound_handshakes(&self) -> impl Iterator<Item = &Connection> {
         let connections = self.connections.iter().map(|(_, connection)| connection);
         connections.filter(|connection| connection.info.is_outbound && !connection.is_joined)
     }

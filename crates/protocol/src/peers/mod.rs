@@ -7,6 +7,7 @@ mod config;
 mod connections;
 mod dialer;
 mod dispatch;
+mod draw;
 mod entry;
 mod eviction;
 mod evidence;
@@ -43,6 +44,7 @@ use rand::{RngExt, SeedableRng};
 pub use book::is_seedless_book;
 pub use config::PeeringConfig;
 pub(crate) use connections::MAX_COPY_PEER_COUNT;
+pub(crate) use draw::DRAW_LIFETIME;
 pub use handshake::check_compatibility;
 pub(crate) use holdings::ReachedPeer;
 pub use listing::{Direction, PeerSummary};
@@ -82,7 +84,7 @@ pub(crate) struct PeerInfo {
     /// The remote address of the connection.
     pub address: SocketAddr,
     pub subnet: Subnet,
-    /// Whether this node drew the peer's address and dialed it. See [`Peering::is_dialable`] for other peers.
+    /// Whether this node drew the peer's address and dialed it. See [`Peering::get_draw_time`] for other peers.
     pub is_outbound: bool,
     /// Whether an introducer chose the peer, whichever side dialed. Such a peer is neither outbound nor dialable,
     /// and is only a source of bytes: never a witness, a clock or a holder.
@@ -145,8 +147,8 @@ pub(crate) struct Peering {
     next_confirmation_at: Duration,
     changes: VecDeque<PeerChange>,
     own_evidence: Option<ForkEvidence>,
-    /// In the order of the first heights.
-    received_evidence: VecDeque<(ConnectionId, ForkEvidence)>,
+    /// In the order of arrival.
+    received_evidence: VecDeque<evidence::ReceivedEvidence>,
     dropped_peers: VecDeque<PeerReport>,
     last_seed_error: Option<(SocketAddr, String)>,
     unresolved_seeds: Vec<UnresolvedSeed>,

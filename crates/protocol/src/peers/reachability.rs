@@ -299,7 +299,7 @@ impl Peering {
         let fixed_address = self.reachability.get_fixed_address();
         let observed_address = || {
             // The IPv6 wildcard address accepts both families.
-            let observed_ip = self.elect_observed_ip(|ip| listen.is_ipv6() || ip.is_ipv4())?;
+            let observed_ip = self.elect_observed_ip(now.monotonic, |ip| listen.is_ipv6() || ip.is_ipv4())?;
             let ip = self.reachability.replace_failed_ip(observed_ip);
             Some(self.reachability.get_external_address(ip, listen))
         };
@@ -339,7 +339,7 @@ impl Peering {
 
     /// Signs the record for the other family than that of `first_address`, once peers of that family observe this node.
     fn update_second_record(&mut self, now: Now, listen: SocketAddr, first_address: SocketAddr) {
-        let ip = self.elect_observed_ip(|ip| ip.is_ipv4() != first_address.is_ipv4());
+        let ip = self.elect_observed_ip(now.monotonic, |ip| ip.is_ipv4() != first_address.is_ipv4());
         let state = &mut self.reachability;
         let address = ip.map(|ip| state.get_external_address(ip, listen));
         let previous = state.second_record.as_ref();
@@ -406,6 +406,8 @@ impl Peering {
                 port.retry_at = now + REACHABILITY_CHECK_INTERVAL + MIN_DIAL_BACK_INTERVAL;
             }
         } else if !is_ip_confirmed
+            && !(self.connections.iter_joined())
+                .any(|(_, peer)| peer.get_draw_time(now).is_some() && state.is_record_observed(peer))
             && iter_outbound().any(|(_, connection)| {
                 state.record.is_none()
                     || (state.is_in_record_network(connection) && !is_behind_proxy(connection))
@@ -450,8 +452,8 @@ impl Peering {
     }
 
     /// Returns the IP address that peers in the most subnets observe, in the widest scope that has one.
-    /// Peers that this node chose outrank inbound ones, IPv4 outranks IPv6, which fewer peers can dial, and a tie keeps the current address.
-    fn elect_observed_ip(&self, is_accepted: impl Fn(&IpAddr) -> bool) -> Option<IpAddr> {
+    /// Peers that this node drew outrank the others, IPv4 outranks IPv6, which fewer peers can dial, and a tie keeps the current address.
+    fn elect_observed_ip(&self, now: Duration, is_accepted: impl Fn(&IpAddr) -> bool) -> Option<IpAddr> {
         let mut voters = BTreeMap::<IpAddr, BTreeSet<(bool, Subnet)>>::new();
         for (_, connection) in self.connections.iter_joined() {
             let scope = Scope::from_ip(connection.info.address.ip());
@@ -459,15 +461,18 @@ impl Peering {
                 .observed_ip
                 .filter(|ip| is_accepted(ip) && scope.is_some() && Scope::from_ip(*ip) == scope)
             {
-                voters.entry(ip).or_default().insert((connection.info.is_outbound, connection.info.subnet));
+                voters
+                    .entry(ip)
+                    .or_default()
+                    .insert((connection.get_draw_time(now).is_some(), connection.info.subnet));
             }
         }
         let records = self.reachability.record.iter().chain(&self.reachability.second_record);
         let current_ip = records.map(|record| record.address.ip()).find(&is_accepted);
         let elected = voters.into_iter().max_by_key(|(ip, voters)| {
-            let outbound_count = voters.iter().filter(|(is_outbound, _)| *is_outbound).count();
+            let drawn_count = voters.iter().filter(|(is_drawn, _)| *is_drawn).count();
             let is_current = Some(*ip) == current_ip;
-            (outbound_count > 0, Scope::from_ip(*ip), ip.is_ipv4(), outbound_count, voters.len(), is_current)
+            (drawn_count > 0, Scope::from_ip(*ip), ip.is_ipv4(), drawn_count, voters.len(), is_current)
         });
         let find_source_ip = || {
             let proxied =

@@ -60,6 +60,15 @@ pub(super) struct Candidates<'a> {
     pub next_due_at: Duration,
     /// The estimated number of addresses of each source whose last dial failed.
     failed_counts: BTreeMap<Source, u32>,
+    /// The addresses of the book that each examined one stands for.
+    step: usize,
+}
+
+impl Candidates<'_> {
+    /// The estimated number of due addresses in the whole book whose last dial did not fail.
+    pub(super) fn count_unfailed(&self) -> usize {
+        self.step * self.due.iter().filter(|(_, entry)| entry.failure_count == 0).count()
+    }
 }
 
 pub(super) fn find_candidates<'a>(
@@ -73,7 +82,7 @@ pub(super) fn find_candidates<'a>(
     let step = (book.len() / MIN_SAMPLE_COUNT.max(ADDRESSES_PER_DIAL.saturating_mul(dial_count))).max(1);
     let (offset, next_due_at) =
         if step > 1 { (random.random_range(..step), now + RESAMPLE_DELAY) } else { (0, Duration::MAX) };
-    let mut candidates = Candidates { due: Vec::new(), next_due_at, failed_counts: BTreeMap::new() };
+    let mut candidates = Candidates { due: Vec::new(), next_due_at, failed_counts: BTreeMap::new(), step };
     for (address, entry) in book.iter_sample(offset, step) {
         if entry.failure_count > 0 {
             *candidates.failed_counts.entry(entry.source).or_default() += step as u32;

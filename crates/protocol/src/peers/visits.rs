@@ -182,7 +182,9 @@ impl Peering {
         due.retain(|(_, entry)| entry.failure_count == 0 || !has_fresh_address);
         let mut progress =
             TourProgress { is_advancing: has_fresh_address || prompt_count > 0, ..TourProgress::default() };
-        if due.is_empty() {
+        let population = self.measure_population(now, &candidates);
+        if candidates.due.is_empty() {
+            self.draw_inbound_peers(now, population);
             return progress;
         }
         let addresses = rank_candidates(&candidates, usage, &mut self.random);
@@ -203,6 +205,7 @@ impl Peering {
                 self.start_dial(now, address, actions);
             }
         }
+        self.draw_inbound_peers(now, population);
         progress
     }
 

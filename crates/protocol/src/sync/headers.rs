@@ -35,13 +35,44 @@ const PLAUSIBLE_EXCESS_BLOCKS: u64 = 5;
 const MAX_TIP_RANGE_LENGTH: u64 = CHECKPOINT_INTERVAL / 2;
 /// The size of about one interval of headers with its certificate.
 const MAX_SMALL_RESPONSE_BYTES: usize = 32 << 10;
+/// Each new connection can cause a fork check. Beyond this many responses, those of closed connections are dropped.
+const MAX_WAITING_RESPONSE_COUNT: usize = 256;
+
+/// The kinds of input take turns, since peers can cause all but `MissingHeaders` at any rate.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum InputKind {
+    #[default]
+    MissingHeaders,
+    /// The response to a fork check, or a duplicate.
+    HeldHeaders,
+    ForkEvidence,
+}
+
+impl InputKind {
+    fn get_next(self) -> Self {
+        match self {
+            Self::MissingHeaders => Self::HeldHeaders,
+            Self::HeldHeaders => Self::ForkEvidence,
+            Self::ForkEvidence => Self::MissingHeaders,
+        }
+    }
+}
 
 #[derive(Debug)]
 struct Response {
     heights: Range<u64>,
     source: ConnectionId,
     payload: Buffer,
-    is_fork_evidence: bool,
+}
+
+impl Response {
+    fn get_kind(&self, node: &NodeState) -> InputKind {
+        if self.heights.end <= node.local.get_next_height() {
+            InputKind::HeldHeaders
+        } else {
+            InputKind::MissingHeaders
+        }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -51,6 +82,8 @@ pub(crate) struct HeaderSync {
     responses: Vec<Response>,
     /// The heights requested and the size of the response that is being verified.
     appending: Option<(Range<u64>, u64)>,
+    /// The kind of that response, or of the last one.
+    appended_kind: InputKind,
     next_height_before_append: u64,
     anchor_height_before_append: Option<u64>,
     truncating_peers: TruncatingPeers,
@@ -76,12 +109,18 @@ impl HeaderSync {
         heights: Range<u64>,
         payload: Buffer,
     ) {
+        if self.responses.len() >= MAX_WAITING_RESPONSE_COUNT {
+            self.responses.retain(|response| {
+                response.get_kind(node) == InputKind::MissingHeaders
+                    || fetcher.peers.get(response.source).is_some()
+            });
+        }
         // Past the limit, a response that can be verified at once is kept if it is small or no other one waits.
         let is_exempt = is_verifiable(node, &heights)
             && (payload.len() <= MAX_SMALL_RESPONSE_BYTES
                 || !self.responses.iter().any(|response| is_verifiable(node, &response.heights)));
         if self.has_capacity(node) || is_exempt {
-            self.responses.push(Response { heights, source, payload, is_fork_evidence: false });
+            self.responses.push(Response { heights, source, payload });
             // The request may have been that of a fork check.
             fetcher.requests.polls.schedule_poll(Requester::Headers);
         } else if (fetcher.peers.get(source))
@@ -96,22 +135,6 @@ impl HeaderSync {
         (buffered_bytes as u64) < node.config.payload_limits.body_bytes
     }
 
-    /// Verifies the evidence of halted peers like responses, once the local chain has reached it.
-    fn queue_fork_evidence(&mut self, node: &NodeState, peering: &mut Peering, fetcher: &mut Fetcher) {
-        while self.has_capacity(node)
-            && let Some((source, ForkEvidence { first_height, payload })) =
-                peering.take_received_evidence(node.local.get_next_height())
-        {
-            self.responses.push(Response {
-                heights: first_height..first_height + 1,
-                source,
-                payload: payload.into(),
-                is_fork_evidence: true,
-            });
-            fetcher.requests.polls.schedule_poll(Requester::Headers);
-        }
-    }
-
     /// Returns whether `source` supplied the newest header.
     pub(crate) fn handle_appended(
         &mut self,
@@ -124,7 +147,12 @@ impl HeaderSync {
     ) -> bool {
         let (heights, payload_bytes) = self.appending.take().expect("each AppendHeaders job has one outcome");
         forks::handle_verdict(node, peering, fetcher, actions, source, heights.start, &result);
+        fetcher.requests.polls.schedule_poll(Requester::Headers);
+        let is_evidence = self.appended_kind == InputKind::ForkEvidence;
+        let has_progressed = node.local.get_next_height() > self.next_height_before_append
+            || get_anchor_height(node) != self.anchor_height_before_append;
         match result {
+            Ok(()) if is_evidence && !has_progressed => false,
             Ok(()) => {
                 if let Some(height) = self.anchor_height_before_append
                     && heights.contains(&height)
@@ -155,19 +183,21 @@ impl HeaderSync {
                     peer.tip_response_count = peer.tip_response_count.saturating_add(1);
                 }
                 peering.note_useful(source);
-                fetcher.peers.verified_bytes += payload_bytes;
+                // Any peer can repeat held headers, and timeouts take these bytes for progress.
+                fetcher.peers.verified_bytes += if has_progressed { payload_bytes } else { 0 };
                 next_height > self.next_height_before_append
             }
             Err(error) => {
-                // A fork check that continues does not repeat its request, so its response is kept. Evidence is never repeated.
+                // A fork check that continues does not repeat its request, so its response is kept.
                 let fork_check = fetcher.peers.get(source).map(|peer| peer.fork_check);
                 self.responses.retain(|response| {
                     response.source != source
-                        || response.is_fork_evidence
                         || fork_check == Some(ForkCheck::Requested(response.heights.start))
                 });
                 let retry_at = fetcher.handle_job_error(node, peering, actions, source, error);
-                fetcher.requests.polls.pause_polls(Requester::Headers, retry_at);
+                if !is_evidence {
+                    fetcher.requests.polls.pause_polls(Requester::Headers, retry_at);
+                }
                 false
             }
         }
@@ -180,23 +210,49 @@ impl HeaderSync {
         fetcher: &mut Fetcher,
         actions: &mut Actions,
     ) {
-        self.queue_fork_evidence(node, peering, fetcher);
+        if self.appending.is_none() && peering.has_received_evidence(|height| is_evidence_due(node, height)) {
+            fetcher.requests.polls.schedule_poll(Requester::Headers);
+        }
         if fetcher.take_poll(node, Requester::Headers) {
-            self.append_next_response(node, actions);
+            self.append_next_response(node, peering, actions);
             self.request_missing_ranges(node, fetcher, actions);
         }
     }
 
-    fn append_next_response(&mut self, node: &NodeState, actions: &mut Actions) {
-        let next_height = node.local.get_next_height();
-        let index = self.responses.iter().position(|response| is_verifiable(node, &response.heights));
-        if let (None, Some(index)) = (&self.appending, index) {
-            let Response { heights, source, payload, .. } = self.responses.remove(index);
-            self.appending = Some((heights.clone(), payload.len() as u64));
-            self.next_height_before_append = next_height;
-            self.anchor_height_before_append = get_anchor_height(node);
-            actions.run_job(Job::AppendHeaders { source, first_height: heights.start, payload });
+    fn append_next_response(&mut self, node: &NodeState, peering: &mut Peering, actions: &mut Actions) {
+        if self.appending.is_some() {
+            return;
         }
+        let next_kind = self.appended_kind.get_next();
+        let next_input = [next_kind, next_kind.get_next(), self.appended_kind]
+            .into_iter()
+            .find_map(|kind| Some((kind, self.take_response(node, peering, kind)?)));
+        let Some((kind, Response { heights, source, payload })) = next_input else { return };
+        (self.appending, self.appended_kind) = (Some((heights.clone(), payload.len() as u64)), kind);
+        self.next_height_before_append = node.local.get_next_height();
+        self.anchor_height_before_append = get_anchor_height(node);
+        actions.run_job(Job::AppendHeaders { source, first_height: heights.start, payload });
+    }
+
+    /// Returns the oldest input of `kind` that can be verified. The evidence of halted peers is verified like a response.
+    fn take_response(
+        &mut self,
+        node: &NodeState,
+        peering: &mut Peering,
+        kind: InputKind,
+    ) -> Option<Response> {
+        if kind == InputKind::ForkEvidence {
+            let (source, ForkEvidence { first_height, payload }) =
+                peering.take_received_evidence(|height| is_evidence_due(node, height))?;
+            return Some(Response {
+                heights: first_height..first_height + 1,
+                source,
+                payload: payload.into(),
+            });
+        }
+        let index = (self.responses.iter())
+            .position(|response| response.get_kind(node) == kind && is_verifiable(node, &response.heights))?;
+        Some(self.responses.remove(index))
     }
 
     fn request_missing_ranges(&mut self, node: &NodeState, fetcher: &mut Fetcher, actions: &mut Actions) {
@@ -207,8 +263,8 @@ impl HeaderSync {
         };
         let reaches_anchor = |peer: &Peer| anchor_height.is_none_or(|height| peer.get_next_height() > height);
         let buffered = self.responses.iter().map(|response| &response.heights);
-        let mut covered =
-            RangeSet::from_iter(buffered.chain(self.appending.iter().map(|entry| &entry.0)).cloned());
+        let appending = self.appending.iter().filter(|_| self.appended_kind != InputKind::ForkEvidence);
+        let mut covered = RangeSet::from_iter(buffered.chain(appending.map(|entry| &entry.0)).cloned());
         let (mut speculative_keys, mut speculative_count) = (Vec::new(), 0);
         for claim in fetcher.requests.iter_claims(Requester::Headers) {
             if let Some(peer) =
@@ -281,6 +337,11 @@ fn is_verifiable(node: &NodeState, heights: &Range<u64>) -> bool {
         Some(anchor_height) => heights.end > anchor_height || heights.end <= node.local.get_next_height(),
         None => heights.start <= get_anchor_height(node).unwrap_or(node.local.get_next_height()),
     }
+}
+
+/// Whether the local chain has reached the evidence that starts at `first_height`.
+fn is_evidence_due(node: &NodeState, first_height: u64) -> bool {
+    first_height <= node.local.get_next_height() && is_verifiable(node, &(first_height..first_height + 1))
 }
 
 /// Whether a peer may be on a longer branch, since none of its tips has matched.

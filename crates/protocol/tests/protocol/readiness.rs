@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use crate::common::*;
 use cistern_protocol::peers::{
-    INTRODUCTIONS_CAPABILITY, Introduction, PeeringMessage, SeedResolution, UnresolvedSeed,
+    INTRODUCTIONS_CAPABILITY, Introduction, PeerRecord, PeeringConfig, PeeringMessage, SeedResolution,
+    UnresolvedSeed,
 };
 use cistern_protocol::*;
 use rangemap::RangeSet;
@@ -408,4 +409,52 @@ fn one_dialed_liar_does_not_veto_a_small_network_whose_other_nodes_have_dialed_i
         follower.receive_clock(index + 100, follower.true_unix_ms);
     }
     assert!(follower.becomes_ready(Some(DialFailure::Rejected)));
+}
+
+impl Follower {
+    /// Connects a peer whose hello has its record, and takes its clock. This node also dials an inbound one back.
+    fn connect_listening_peer(&mut self, index: u8, is_outbound: bool, clock_lead_ms: u64) {
+        let signing_key = PeeringConfig::new([index; 32], Vec::new(), None).signing_key;
+        let record = PeerRecord::sign(&signing_key, get_subnet_address(index), 0, 0);
+        let (key, address) = (record.key, record.address);
+        let mut events = list_peer_handshake_events(index, is_outbound);
+        events[0] = Event::Connected { connection: ConnectionId(index.into()), key, address, is_outbound };
+        if let Event::Received {
+            message: Message::Control(Control::Peering(PeeringMessage::Hello(hello))),
+            ..
+        } = &mut events[1]
+        {
+            hello.record = Some(record);
+        }
+        let connection = ConnectionId(1000 + u64::from(index));
+        events.extend((!is_outbound).then_some(Event::Connected {
+            connection,
+            key,
+            address,
+            is_outbound: true,
+        }));
+        events.into_iter().for_each(|event| self.node.handle_event(self.now, event));
+        self.receive_clock(index, self.true_unix_ms + clock_lead_ms);
+    }
+}
+
+#[test]
+fn dialed_liars_that_stay_in_the_address_book_do_not_outvote_the_peers_that_have_dialed_in() {
+    let mut follower = start_confirmed_follower();
+    (30..41).for_each(|index| follower.connect_listening_peer(index, false, 0));
+    for index in 20..22 {
+        follower.connect_listening_peer(index, true, HOUR_MS);
+        follower.node.handle_event(follower.now, Event::Disconnected(ConnectionId(index.into())));
+    }
+    follower.meet_peers(1..2, true, 0);
+    assert!(follower.becomes_ready(None));
+}
+
+#[test]
+fn confirmation_outlasts_a_dispute_that_a_larger_draw_ends() {
+    let mut follower = start_confirmed_follower();
+    follower.meet_peers(20..22, true, HOUR_MS).advance_time(INTERVAL_MS);
+    while follower.node.poll_action(follower.now).is_some() {}
+    assert!(!follower.is_ready());
+    assert!(follower.meet_peers(30..36, true, 0).becomes_ready(None));
 }

@@ -1,6 +1,7 @@
 mod book;
 mod connections;
 mod discovery;
+mod draw;
 mod introductions;
 mod network;
 mod reachability;

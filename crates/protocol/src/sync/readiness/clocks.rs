@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use super::CLOCK_ALLOWANCE_BLOCKS;
 use crate::address::{Scope, Subnet};
-use crate::peers::{PeerInfo, Peering};
+use crate::peers::{DRAW_LIFETIME, PeerInfo, Peering};
 use crate::state::timing::Timing;
 use crate::wire::ids::{Now, PeerKey};
 use crate::witnesses::{Votes, compute_median};
@@ -87,12 +87,17 @@ pub(super) struct Vote {
     ip: IpAddr,
     samples: SampleWindow,
     reported_at: Duration,
-    pub is_outbound: bool,
+    /// When this node last drew a node of the voter.
+    drawn_at: Option<Duration>,
 }
 
 impl Vote {
     fn is_current(&self, now: Now) -> bool {
         now.monotonic <= self.reported_at + MAX_VOTE_AGE
+    }
+
+    pub(super) fn is_drawn(&self, now: Now) -> bool {
+        self.drawn_at.is_some_and(|drawn_at| now.monotonic <= drawn_at + DRAW_LIFETIME)
     }
 }
 
@@ -118,11 +123,17 @@ impl PeerClocks {
     }
 
     /// Returns whether the clock is that of a new voter.
-    pub(super) fn observe_clock(&mut self, now: Now, peer: &PeerInfo, unix_ms: u64) -> bool {
+    pub(super) fn observe_clock(
+        &mut self,
+        now: Now,
+        peer: &PeerInfo,
+        unix_ms: u64,
+        drawn_at: Option<Duration>,
+    ) -> bool {
         let voter = Voter::from_ip(peer.address.ip());
         let previous = self.votes.remove(&voter);
         let is_new = previous.is_none();
-        let is_outbound = peer.is_outbound || previous.as_ref().is_some_and(|vote| vote.is_outbound);
+        let drawn_at = drawn_at.max(previous.as_ref().and_then(|vote| vote.drawn_at));
         let mut samples =
             previous.filter(|vote| vote.key == peer.key).map(|vote| vote.samples).unwrap_or_default();
         let sample = Sample { unix_ms, observed_at: now };
@@ -133,23 +144,23 @@ impl PeerClocks {
         }
         self.votes.insert(
             voter,
-            Vote { key: peer.key, ip: peer.address.ip(), samples, reported_at: now.monotonic, is_outbound },
+            Vote { key: peer.key, ip: peer.address.ip(), samples, reported_at: now.monotonic, drawn_at },
         );
         if self.votes.len() > MAX_VOTE_COUNT {
-            // Anyone can connect, so inbound peers do not displace the peers that this node chose.
+            // Anyone can connect and stay, so the latest draws remain, and not the latest reports.
             let evicted = self
                 .votes
                 .iter()
-                .min_by_key(|(_, vote)| (vote.is_outbound && vote.is_current(now), vote.reported_at));
+                .min_by_key(|(_, vote)| (vote.drawn_at.filter(|_| vote.is_drawn(now)), vote.reported_at));
             let evicted = *evicted.expect("the map is not empty").0;
             self.votes.remove(&evicted);
         }
         is_new
     }
 
-    /// Counts the voters whose key `is_drawn` accepts like peers that this node has dialed.
-    pub(super) fn mark_drawn_voters(&mut self, is_drawn: impl Fn(PeerKey) -> bool) {
-        self.votes.values_mut().for_each(|vote| vote.is_outbound |= is_drawn(vote.key));
+    /// Takes the draws of connected peers since their last reports.
+    pub(super) fn mark_drawn_voters(&mut self, get_draw_time: impl Fn(PeerKey) -> Option<Duration>) {
+        self.votes.values_mut().for_each(|vote| vote.drawn_at = vote.drawn_at.max(get_draw_time(vote.key)));
     }
 
     /// Takes the clock that `peer` has just reported for that of the seed at `address`.
@@ -165,7 +176,7 @@ impl PeerClocks {
         let local_origin = compute_origin_unix_ms(now, now.unix_ms);
         let median = compute_median(self.subnet_cap, &self.list_reports(now, |_| true));
         if median > Some(local_origin + self.max_drift_ms) && self.is_confirmed_by_draw(now, local_origin) {
-            return compute_median(self.subnet_cap, &self.list_reports(now, |vote| vote.is_outbound));
+            return compute_median(self.subnet_cap, &self.list_reports(now, |vote| vote.is_drawn(now)));
         }
         median
     }
@@ -174,10 +185,24 @@ impl PeerClocks {
     /// small to overrule them. Inbound peers select themselves, so they may soon be the majority.
     pub(super) fn needs_drawn_clocks(&self, now: Now) -> bool {
         let local_origin = compute_origin_unix_ms(now, now.unix_ms);
-        let drawn_median = compute_median(self.subnet_cap, &self.list_reports(now, |vote| vote.is_outbound));
+        let drawn_median =
+            compute_median(self.subnet_cap, &self.list_reports(now, |vote| vote.is_drawn(now)));
         let origin = drawn_median.map_or(local_origin, |median| median.max(local_origin));
         self.count_votes(now, |_| true, |reported| self.is_later(reported, origin)).exceeds_liar_fraction()
             && !self.is_confirmed_by_draw(now, origin)
+    }
+
+    /// The drawn clocks that are later than both the local one and the median of all, unless the draw has overruled them.
+    pub(super) fn count_open_dissent(&self, now: Now) -> Votes {
+        let local_origin = compute_origin_unix_ms(now, now.unix_ms);
+        if !self.iter_origins(now).any(|(reported, _)| self.is_later(reported, local_origin)) {
+            return Votes::default();
+        }
+        let origin = self.compute_median_origin(now).map_or(local_origin, |median| median.max(local_origin));
+        if self.is_confirmed_by_draw(now, origin) {
+            return Votes::default();
+        }
+        self.count_votes(now, |vote| vote.is_drawn(now), |reported| self.is_later(reported, origin))
     }
 
     /// Whether at least half of the seeds have reported a clock that is not later than `origin`.
@@ -193,12 +218,12 @@ impl PeerClocks {
     }
 
     pub(super) fn is_confirmed_by_draw(&self, now: Now, origin: i128) -> bool {
-        self.count_votes(now, |vote| vote.is_outbound, |reported| !self.is_later(reported, origin))
+        self.count_votes(now, |vote| vote.is_drawn(now), |reported| !self.is_later(reported, origin))
             .is_conclusive()
     }
 
     pub(super) fn is_disputed_by_draw(&self, now: Now, origin: i128) -> bool {
-        self.count_votes(now, |vote| vote.is_outbound, |reported| self.is_later(reported, origin))
+        self.count_votes(now, |vote| vote.is_drawn(now), |reported| self.is_later(reported, origin))
             .exceeds_liar_fraction()
     }
 
@@ -206,12 +231,17 @@ impl PeerClocks {
         reported_origin > origin + self.max_drift_ms
     }
 
-    fn count_votes(&self, now: Now, is_counted: fn(&Vote) -> bool, agrees: impl Fn(i128) -> bool) -> Votes {
+    fn count_votes(
+        &self,
+        now: Now,
+        is_counted: impl Fn(&Vote) -> bool,
+        agrees: impl Fn(i128) -> bool,
+    ) -> Votes {
         let reports = self.list_reports(now, is_counted);
         Votes::count_answers(self.subnet_cap, reports.iter().map(|&(origin, ip)| (ip, agrees(origin))))
     }
 
-    fn list_reports(&self, now: Now, is_counted: fn(&Vote) -> bool) -> Vec<(i128, IpAddr)> {
+    fn list_reports(&self, now: Now, is_counted: impl Fn(&Vote) -> bool) -> Vec<(i128, IpAddr)> {
         self.iter_origins(now)
             .filter_map(|(origin, vote)| is_counted(vote).then_some((origin, vote.ip)))
             .collect()

@@ -3,6 +3,8 @@
 //! A node whose clock is slow, among peers whose clocks are slow too, sees what a correct node saw some time ago. No
 //! observation of the chain tells the two apart, so only a statement about the time does.
 
+use std::time::Duration;
+
 use super::clocks::{PeerClocks, compute_origin_unix_ms};
 use crate::peers::Peering;
 use crate::state::node::NodeState;
@@ -12,16 +14,19 @@ use crate::wire::job::Job;
 
 /// The wall clock has stepped if its origin moves by more than this. Slewing changes both local clocks alike.
 const MAX_ORIGIN_JITTER_MS: u128 = 100;
+/// A dispute suspends readiness at once, but a larger draw has this long to end it before the confirmation lapses.
+const MAX_DISPUTE_DURATION: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Default)]
 pub(super) struct ClockConfirmation {
     /// The origin of the local clock when that was confirmed.
     origin_unix_ms: Option<i128>,
+    disputed_since: Option<Duration>,
 }
 
 impl ClockConfirmation {
     pub(super) fn new(origin_unix_ms: Option<i128>) -> Self {
-        Self { origin_unix_ms }
+        Self { origin_unix_ms, disputed_since: None }
     }
 
     /// Records a new confirmation of the local clock, or its lapse. `is_synchronized` is the kernel's confirmation.
@@ -36,8 +41,12 @@ impl ClockConfirmation {
         let now = node.now;
         let local_origin = compute_origin_unix_ms(now, now.unix_ms);
         let was_confirmed = self.is_current(now);
-        let is_confirmed = !clocks.is_disputed_by_draw(now, local_origin)
-            && (was_confirmed || is_synchronized || has_quorum(peering, now, clocks, local_origin));
+        self.disputed_since = (clocks.is_disputed_by_draw(now, local_origin))
+            .then(|| self.disputed_since.unwrap_or(now.monotonic));
+        let is_confirmed = match self.disputed_since {
+            Some(disputed_since) => was_confirmed && now.monotonic < disputed_since + MAX_DISPUTE_DURATION,
+            None => was_confirmed || is_synchronized || has_quorum(peering, now, clocks, local_origin),
+        };
         if is_confirmed != was_confirmed {
             self.origin_unix_ms = is_confirmed.then_some(local_origin);
             actions.run_job(Job::SaveClockOrigin(self.origin_unix_ms));
@@ -58,7 +67,8 @@ impl ClockConfirmation {
         if clocks.is_disputed_by_draw(now, origin_unix_ms) {
             return Err("over 40% of the dialed peers report a later time than the local clock");
         }
-        if self.is_current(now) || has_quorum(peering, now, clocks, origin_unix_ms) {
+        let is_undisputed = self.disputed_since.is_none();
+        if self.is_current(now) && is_undisputed || has_quorum(peering, now, clocks, origin_unix_ms) {
             return Ok(());
         }
         if clocks.iter_origins(now).next().is_none() {

@@ -33,6 +33,12 @@ const FIRST_PEERS_TIMEOUT: Duration = Duration::from_secs(3);
 /// A review reads every connection and vote, so it is not repeated within this time.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 
+/// With this share of later clocks, a small draw may exceed 40% by chance, so the node enlarges it beforehand.
+const MAX_SETTLED_DISSENT_FRACTION: f64 = 0.25;
+/// A small network has no conclusive draw, so such a draw has this duration, and starts once in this interval.
+const EARLY_DRAW_DURATION: Duration = Duration::from_secs(60);
+const EARLY_DRAW_INTERVAL: Duration = Duration::from_mins(20);
+
 /// The clock evidence that a node has collected.
 #[derive(Debug)]
 pub(crate) struct Readiness {
@@ -47,8 +53,13 @@ pub(crate) struct Readiness {
     /// Until this time, [`Self::is_stale`] repeats its last `false`.
     fresh_until: Cell<Duration>,
     confirmation: ClockConfirmation,
-    /// Whether inbound clocks may soon outvote the local one, unless the node dials more peers.
+    /// Whether later clocks may soon outvote the local one, or dispute it, unless the node draws more peers.
     needs_drawn_clocks: bool,
+    /// Whether the drawn clocks dispute the local one and the median of all.
+    is_disputed: bool,
+    early_draw_started_at: Option<Duration>,
+    /// Until this time, the first answers of an early draw do not dispute a clock that was confirmed when it started.
+    confirmation_stands_until: Duration,
     /// Whether a voter that is later than the local clock was added since the last review.
     has_new_later_voter: bool,
     next_review_at: Duration,
@@ -69,6 +80,9 @@ impl Readiness {
             fresh_until: Cell::default(),
             confirmation: ClockConfirmation::new(confirmed_origin_unix_ms),
             needs_drawn_clocks: false,
+            is_disputed: false,
+            early_draw_started_at: None,
+            confirmation_stands_until: Duration::ZERO,
             has_new_later_voter: false,
             next_review_at: Duration::ZERO,
         }
@@ -81,7 +95,7 @@ impl Readiness {
         peer: &PeerInfo,
         clock_unix_ms: u64,
     ) {
-        self.observe_peer_clock(now, peer, clock_unix_ms);
+        self.observe_peer_clock(now, peer, clock_unix_ms, peering.get_draw_time(now.monotonic, peer.key));
         for address in peering.iter_seed_addresses(peer.key) {
             self.peer_clocks.record_seed_vote(now, peer, address);
         }
@@ -98,12 +112,18 @@ impl Readiness {
         self.confirmation.review_clock(node, peering, actions, &self.peer_clocks, is_synchronized);
     }
 
-    fn observe_peer_clock(&mut self, now: Now, peer: &PeerInfo, clock_unix_ms: u64) {
+    fn observe_peer_clock(
+        &mut self,
+        now: Now,
+        peer: &PeerInfo,
+        clock_unix_ms: u64,
+        drawn_at: Option<Duration>,
+    ) {
         if self.peer_clocks.iter_origins(now).next().is_none() {
             self.first_peers_deadline = Some(now.monotonic + FIRST_PEERS_TIMEOUT);
             self.next_review_at = now.monotonic;
         }
-        let is_new_voter = self.peer_clocks.observe_clock(now, peer, clock_unix_ms);
+        let is_new_voter = self.peer_clocks.observe_clock(now, peer, clock_unix_ms, drawn_at);
         // A short run must record its confirmation too.
         if is_new_voter && peer.is_outbound && !self.confirmation.is_current(now) {
             self.next_review_at = now.monotonic;
@@ -127,13 +147,7 @@ impl Readiness {
     ) -> bool {
         let now = node.get_time();
         if now >= self.next_review_at {
-            // A node that is connected to every address that it could draw has drawn them all, whichever side dialed.
-            if !self.confirmation.is_current(node.now)
-                && peering.iter_undialed_records().next().is_none()
-                && !peering.has_untried_address()
-            {
-                self.peer_clocks.mark_drawn_voters(|key| peering.is_dialable(key));
-            }
+            self.peer_clocks.mark_drawn_voters(|key| peering.get_draw_time(now, key));
             self.confirmation.review_clock(node, peering, actions, &self.peer_clocks, false);
             self.review_votes(node.now);
             // `check` tests a recorded confirmation again, so its lapse may be recorded later.
@@ -157,14 +171,37 @@ impl Readiness {
     /// A vote outlives its connection, so a draw of clocks needs only announcements.
     pub(crate) fn review_visits(&self, now: Now) -> Option<VisitNeeds> {
         self.needs_drawn_clocks.then(|| {
-            let drawn_votes = self.peer_clocks.iter_origins(now).filter(|(_, vote)| vote.is_outbound);
-            VisitNeeds::new_search(now.monotonic, drawn_votes.count() < clocks::MAX_VOTE_COUNT)
+            let drawn_votes = self.peer_clocks.iter_origins(now).filter(|(_, vote)| vote.is_drawn(now));
+            let needs_dials = drawn_votes.count() < clocks::MAX_VOTE_COUNT || self.is_disputed;
+            VisitNeeds::new_search(now.monotonic, needs_dials)
         })
     }
 
     fn review_votes(&mut self, now: Now) {
-        if std::mem::take(&mut self.has_new_later_voter) || self.needs_drawn_clocks {
-            self.needs_drawn_clocks = self.peer_clocks.needs_drawn_clocks(now);
+        let is_review_due = std::mem::take(&mut self.has_new_later_voter) || self.needs_drawn_clocks;
+        let may_be_outvoted = is_review_due && self.peer_clocks.needs_drawn_clocks(now);
+        let dissent = self.peer_clocks.count_open_dissent(now);
+        self.is_disputed = dissent.exceeds_liar_fraction();
+        self.early_draw_started_at.take_if(|started_at| now.monotonic >= *started_at + EARLY_DRAW_INTERVAL);
+        if self.early_draw_started_at.is_none()
+            && (may_be_outvoted || dissent.exceeds_fraction(MAX_SETTLED_DISSENT_FRACTION))
+        {
+            self.start_early_draw(now);
+        }
+        let is_early_draw = dissent.exceeds_fraction(0.0)
+            && self
+                .early_draw_started_at
+                .is_some_and(|started_at| now.monotonic < started_at + EARLY_DRAW_DURATION);
+        self.needs_drawn_clocks = self.is_disputed || is_early_draw || may_be_outvoted;
+    }
+
+    fn start_early_draw(&mut self, now: Now) {
+        self.early_draw_started_at = Some(now.monotonic);
+        if self.confirmation.is_current(now)
+            && !self.peer_clocks.is_disputed_by_draw(now, compute_origin_unix_ms(now, now.unix_ms))
+            && self.first_peers_deadline.is_some_and(|deadline| deadline < now.monotonic)
+        {
+            self.confirmation_stands_until = now.monotonic + FIRST_PEERS_TIMEOUT;
         }
     }
 
@@ -201,7 +238,9 @@ impl Readiness {
         if now.monotonic < self.first_peers_deadline.ok_or("no peer has confirmed the local clock")? {
             return Err("waiting for the tips and clocks of the first peers".to_owned());
         }
-        if !node.config.trusts_clock {
+        let is_still_confirmed =
+            now.monotonic < self.confirmation_stands_until && self.confirmation.is_current(now);
+        if !node.config.trusts_clock && !is_still_confirmed {
             self.confirmation.check_estimate(node, peering, now, &self.peer_clocks, origin_unix_ms)?;
         }
         Ok(())
@@ -299,7 +338,8 @@ mod tests {
         clock_unix_ms: u64,
     ) {
         let address = SocketAddr::from(([0x3fff, subnet, 0, 0, 0, 0, 0, host], 1));
-        readiness.observe_peer_clock(START, &create_peer(address, is_outbound), clock_unix_ms);
+        let drawn_at = is_outbound.then_some(START.monotonic);
+        readiness.observe_peer_clock(START, &create_peer(address, is_outbound), clock_unix_ms, drawn_at);
     }
 
     fn create_peer(address: SocketAddr, is_outbound: bool) -> PeerInfo {
@@ -347,6 +387,7 @@ mod tests {
                     START,
                     &create_peer(([172, 17, 0, host], 1).into(), true),
                     liar_clock_unix_ms,
+                    Some(START.monotonic),
                 );
             }
             assert_eq!(check_age(&readiness, SLOW_START, 15_000), Ok(()));
@@ -418,6 +459,6 @@ mod tests {
         let mut readiness = create_readiness(TRUE_TIME_MS);
         (100..1000).for_each(|subnet| observe_clock(&mut readiness, subnet, 1, false, TRUE_TIME_MS));
         assert_eq!(readiness.peer_clocks.votes.len(), clocks::MAX_VOTE_COUNT);
-        assert_eq!(readiness.peer_clocks.votes.values().filter(|vote| vote.is_outbound).count(), 9);
+        assert_eq!(readiness.peer_clocks.votes.values().filter(|vote| vote.is_drawn(START)).count(), 9);
     }
 }

@@ -1,0 +1,71 @@
+//! Which inbound peers count as drawn. No packet leaves the process.
+
+use std::net::SocketAddr;
+
+use super::network::{Network, create_address};
+use crate::wire::peering_message::PeeringMessage;
+
+/// Returns the numbers of the drawn and of all inbound peers of node `index`.
+fn count_inbound_peers(network: &Network, index: usize) -> (usize, usize) {
+    let node = &network.nodes[index];
+    let inbound = node.peers.values().filter(|peer| !peer.is_outbound);
+    let drawn = inbound.clone().filter(|peer| node.peering.get_draw_time(network.time, peer.key).is_some());
+    (drawn.count(), inbound.count())
+}
+
+/// Adds a node that keeps a connection to node `index`, and dials few others.
+fn add_client(network: &mut Network, index: usize) -> usize {
+    let address = create_address(network.nodes.len());
+    network.add_custom_node(address, vec![create_address(index)], &[], |config| {
+        config.idle_outbound_count = 1;
+    })
+}
+
+#[test]
+fn seed_with_no_other_address_draws_its_dialable_peers() {
+    let mut network = Network::default();
+    network.add_node(&[]);
+    for index in 1..=9 {
+        network.add_node(&[0]);
+        network.nodes[index].accepts_inbound = index <= 6;
+    }
+    network.run_for_s(10);
+    assert_eq!(count_inbound_peers(&network, 0), (6, 9));
+}
+
+#[test]
+fn peers_that_dial_a_node_of_a_large_network_do_not_select_themselves() {
+    let mut network = Network::default();
+    (0..300).for_each(|index| _ = network.add_node(&[index / 2]));
+    network.run_for_s(60);
+    (0..60).for_each(|_| _ = add_client(&mut network, 299));
+    network.run_for_s(120);
+    let (drawn_count, inbound_count) = count_inbound_peers(&network, 299);
+    assert!(inbound_count >= 30 && drawn_count <= inbound_count / 10, "{drawn_count} of {inbound_count}");
+}
+
+#[test]
+fn one_dialed_liar_does_not_replace_the_address_of_a_seed() {
+    let mut network = Network::default();
+    network.add_custom_node(create_address(0), Vec::new(), &[], |config| {
+        config.listen = Some(SocketAddr::from(([0; 16], 7000)));
+    });
+    (0..11).for_each(|_| _ = network.add_node(&[0]));
+    network.run_for_s(10);
+    let liar = network.add_node(&[1]);
+    network.nodes[liar].rewrite = Some(Box::new(|message| {
+        if let PeeringMessage::Hello(hello) = message {
+            hello.observed_ip = create_address(1000).ip();
+        }
+    }));
+    network.call_node(0, |peering, now, actions| {
+        peering.start_dial(now.monotonic, create_address(liar), actions)
+    });
+    // This is longer than an inbound connection proves the seed dialable.
+    for _ in 0..20 {
+        network.run_for_s(60);
+        assert!(network.nodes[0].peers.values().any(|peer| peer.is_outbound));
+        let addresses = network.nodes[0].peering.get_status().advertised_addresses;
+        assert_eq!(addresses, [create_address(0)]);
+    }
+}
