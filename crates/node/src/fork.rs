@@ -3,7 +3,7 @@
 mod certifiers;
 mod halt;
 
-use cistern_ledger::{BlockId, BlockPin, ChainError, HeaderBatch, Ledger, allows_handovers};
+use cistern_ledger::{BlockId, BlockPin, ChainError, HeaderBatch, HeightOffset, Ledger, allows_handovers};
 use cistern_protocol::peers::ForkEvidence;
 use cistern_store::{Store, StoreError};
 
@@ -35,7 +35,9 @@ pub struct Fork {
     pub(crate) held_headers: Option<ForkEvidence>,
     /// The lowest held block that the other branch is known to lack.
     held_block: BlockPin,
-    /// The record prefixes of both chains in hexadecimal, from the conflict to the next certificate.
+    /// Both branches are known to have the blocks below this height.
+    pub(crate) common_end_height: u64,
+    /// The conflict, and the record prefixes of both chains in hexadecimal from there to the next certificate.
     evidence: String,
 }
 
@@ -119,6 +121,13 @@ impl Fork {
             _ => Branch::New,
         };
 
+        let common_end_height = match has_held_parent() {
+            true => held_block.height,
+            false => {
+                known_blocks.iter().rfind(|block| !is_conflict(block)).map_or(0, |block| block.height + 1)
+            }
+        };
+
         let BlockPin { height, id: held_id } = conflict;
         let held_batch = store.read_header_batch(height..height + 1).ok().flatten();
         let batches = held_batch.iter().map(|batch| ("held", batch)).chain([("received", batch)]);
@@ -133,7 +142,10 @@ impl Fork {
                 })
             }),
             held_block,
-            evidence: batches.map(|(label, batch)| format_prefixes(ledger, label, batch, height)).collect(),
+            common_end_height,
+            evidence: std::iter::once(describe_conflict(ledger, conflict, get_received_id(height)))
+                .chain(batches.map(|(label, batch)| format_prefixes(ledger, label, batch, height)))
+                .collect(),
         }))
     }
 
@@ -149,6 +161,15 @@ impl Fork {
     }
 }
 
+/// Returns the first line of the evidence. Release 0.3.0 would misread a chain height, so those have another label.
+fn describe_conflict(ledger: &dyn Ledger, held: BlockPin, received_id: BlockId) -> String {
+    let height = match HeightOffset::from_ledger(ledger) {
+        HeightOffset(0) => format!("height {}", held.height),
+        offset => format!("chain height #{}", offset.to_chain_height(held.height)),
+    };
+    format!("conflicting certified headers at {height}: held {}, received {received_id}\n", held.id)
+}
+
 /// Returns one line for each header of `batch` from `first_height` through the next certified one.
 fn format_prefixes(ledger: &dyn Ledger, label: &str, batch: &HeaderBatch, first_height: u64) -> String {
     let mut lines = String::new();
@@ -157,7 +178,8 @@ fn format_prefixes(ledger: &dyn Ledger, label: &str, batch: &HeaderBatch, first_
         let certificate = batch.certificates.iter().find(|entry| entry.0 == header.height);
         let mut prefix = Vec::new();
         ledger.write_record_prefix(header, certificate.map(|entry| &entry.1), &mut prefix);
-        lines += &format!("{label} {} {}\n", header.height, hex::encode(prefix));
+        let height = HeightOffset::from_ledger(ledger).to_chain_height(header.height);
+        lines += &format!("{label} {height} {}\n", hex::encode(prefix));
         if certificate.is_some() {
             break;
         }

@@ -18,7 +18,7 @@ pub(super) enum BlockError {
         "the headers are on another branch, and do not show that it contains block {pin}, which the genesis file or \
          `cistern clear-fork` has pinned"
     )]
-    ClearedFork { pin: BlockPin, probe_height: Option<u64> },
+    ClearedFork { pin: BlockPin, probe_height: Option<u64>, common_end_height: u64 },
     #[error("{reason}")]
     UncertifiedFork { reason: String, held_headers: Option<Box<ForkEvidence>>, probe_height: u64 },
     #[error("the verified pieces of a body changed in memory: {0}")]
@@ -36,10 +36,12 @@ impl From<BlockError> for JobError {
         let message = error.to_string();
         match error {
             BlockError::Chain(ChainError::Conflict { .. }) => Self::Conflict(message),
-            BlockError::ClearedFork { probe_height, .. } => Self::ClearedConflict { probe_height },
+            BlockError::ClearedFork { probe_height, common_end_height, .. } => {
+                Self::ClearedConflict { probe_height, common_end_height }
+            }
             BlockError::Store(StoreError::LostTipConflict { .. }) => {
                 tracing::warn!("{message}");
-                Self::ClearedConflict { probe_height: None }
+                Self::ClearedConflict { probe_height: None, common_end_height: 0 }
             }
             BlockError::UncertifiedFork { reason, held_headers, probe_height } => {
                 Self::UncertifiedConflict { reason, held_headers, probe_height }

@@ -63,8 +63,11 @@ fn link_batch(context: &Context, batch: &HeaderBatch) -> Result<u64, BlockError>
     if context.store.get_anchored_heights().is_empty() {
         return Ok(u64::MAX);
     }
-    match context.store.link_headers(&batch.expand_headers(&*context.genesis.ledger)?) {
-        Err(StoreError::HeaderConflict { .. }) => {
+    let headers = batch.expand_headers(&*context.genesis.ledger)?;
+    match context.store.link_headers(&headers) {
+        Err(StoreError::HeaderConflict { height, .. }) => {
+            // The headers below the fork can still lower the anchor, and no other peer may have them.
+            _ = context.store.link_headers(&headers[..height.saturating_sub(batch.first_height) as usize]);
             check_no_fork(context, batch)?;
             Err(BlockError::Malformed(describe_difference(batch)))
         }
@@ -115,12 +118,15 @@ fn describe_difference(batch: &HeaderBatch) -> String {
 fn check_no_fork(context: &Context, batch: &HeaderBatch) -> Result<(), BlockError> {
     let (ledger, store) = (&*context.genesis.ledger, &*context.store);
     let Some(fork) = Fork::find(ledger, store, batch)? else { return Ok(()) };
+    let common_end_height = fork.common_end_height;
     Err(match fork.branch {
         Branch::Excluded(pin) => {
             tracing::info!("ignored a branch without the pinned block: {}", fork.conflict);
-            BlockError::ClearedFork { pin, probe_height: None }
+            BlockError::ClearedFork { pin, probe_height: None, common_end_height }
         }
-        Branch::Undecided(pin) => BlockError::ClearedFork { pin, probe_height: Some(pin.height) },
+        Branch::Undecided(pin) => {
+            BlockError::ClearedFork { pin, probe_height: Some(pin.height), common_end_height }
+        }
         Branch::New
             if fork.must_halt() || fork.has_retired_certifiers_from(context.options.rebuild_start_height) =>
         {

@@ -54,7 +54,7 @@ impl Fork {
         if path.exists() {
             return ForkError::Recorded { conflict, path };
         }
-        let result = write_evidence(directory, &format!("{conflict}\n{}", self.evidence));
+        let result = write_evidence(directory, &self.evidence);
         // `clear-fork` must find the held chain, also after a kill.
         if let Err(error) = store.sync_header(store.get_next_height().saturating_sub(1)) {
             tracing::error!("cannot sync the held headers: {error}");
@@ -80,7 +80,7 @@ impl Fork {
             path.display()
         );
         if !path.metadata().is_ok_and(|metadata| metadata.len() > 0)
-            && let Err(error) = fs::write(&path, format!("{conflict}\n{}", self.evidence))
+            && let Err(error) = fs::write(&path, &self.evidence)
         {
             tracing::error!("cannot write {}: {error}; fork evidence:\n{}", path.display(), self.evidence);
         }

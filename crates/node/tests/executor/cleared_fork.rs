@@ -49,7 +49,10 @@ fn clear_fork() -> (Harness, Chain) {
 fn no_header_or_submission_of_a_cleared_branch_halts_the_node() {
     let (mut harness, abandoned) = clear_fork();
     for height in 50..BLOCK_COUNT {
-        let expected = JobError::ClearedConflict { probe_height: (height > 60).then_some(59) };
+        let expected = JobError::ClearedConflict {
+            probe_height: (height > 60).then_some(59),
+            common_end_height: if height == 50 { 50 } else { 0 },
+        };
         assert_eq!(offer_header(&mut harness, &abandoned, height), Err(expected));
     }
     for heights in [0..BLOCK_COUNT, 53..58, 55..70, 70..80] {
@@ -80,8 +83,10 @@ fn branch_that_descends_from_the_pin_halts_the_node_and_both_stay_cleared() {
         assert!(matches!(offer_header(&mut harness, &branch, height), Err(JobError::Conflict(_))));
         check_not_halted(&harness.store).unwrap_err();
         assert_eq!(clear_halt(&harness.store, None).unwrap().pin.unwrap().height, height);
-        for (branch, height) in [(&abandoned, 60), (&abandoned, height), (&branch, height)] {
-            let expected = JobError::ClearedConflict { probe_height: None };
+        for (branch, height, common_end_height) in
+            [(&abandoned, 60, 0), (&abandoned, height, 0), (&branch, height, height)]
+        {
+            let expected = JobError::ClearedConflict { probe_height: None, common_end_height };
             assert_eq!(offer_header(&mut harness, branch, height), Err(expected));
         }
     }
@@ -90,8 +95,8 @@ fn branch_that_descends_from_the_pin_halts_the_node_and_both_stay_cleared() {
 #[test]
 fn third_branch_below_the_pin_is_refused_without_a_halt() {
     let ((mut harness, _), branch) = (clear_fork(), generate_branch(50, 2));
-    for height in [50, 55, 60] {
-        let expected = JobError::ClearedConflict { probe_height: None };
+    for (height, common_end_height) in [(50, 50), (55, 0), (60, 0)] {
+        let expected = JobError::ClearedConflict { probe_height: None, common_end_height };
         assert_eq!(offer_header(&mut harness, &branch, height), Err(expected));
     }
     check_not_halted(&harness.store).unwrap();
@@ -132,8 +137,11 @@ fn no_part_of_a_cleared_branch_replaces_lost_headers() {
     let mut harness = Harness::new(&held.genesis);
     clear_halt(&harness.store, Some(get_block(&held, 59))).unwrap();
     for end_height in [55, 70, 300] {
-        let expected =
-            if end_height < 60 { Ok(()) } else { Err(JobError::ClearedConflict { probe_height: None }) };
+        let expected = if end_height < 60 {
+            Ok(())
+        } else {
+            Err(JobError::ClearedConflict { probe_height: None, common_end_height: 0 })
+        };
         assert_eq!(harness.append_headers(0, abandoned.encode_headers(0..end_height)), expected);
         harness.submit_blocks(abandoned.encode_stream(0..end_height)).unwrap_err();
         assert!(!import_stream(&harness, &abandoned, 0..end_height));

@@ -267,7 +267,7 @@ fn cleared_branch_is_not_recorded_once_its_validators_have_retired() {
     let mut harness = start_cleared_node();
     harness.append_headers(257, generate_chain(u64::MAX).encode_headers(257..400)).unwrap();
     let result = harness.append_headers(199, generate_chain(150).encode_headers(199..200));
-    assert_eq!(result, Err(JobError::ClearedConflict { probe_height: None }));
+    assert_eq!(result, Err(JobError::ClearedConflict { probe_height: None, common_end_height: 0 }));
     assert!(!harness.directory.path().join("fork-evidence.retired").exists());
 }
 

@@ -1,6 +1,7 @@
 //! The fetch engine: who can be asked, how much at once, and when a request is late.
 
 mod claims;
+mod common_prefix;
 mod deadlines;
 mod link_state;
 mod needs;

@@ -7,6 +7,7 @@ use rangemap::RangeSet;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use super::common_prefix::CommonPrefix;
 use super::speed::{Speed, SpeedEstimate, compute_quantile};
 use crate::address::ClientGroup;
 use crate::peers::PeerInfo;
@@ -93,6 +94,8 @@ pub(crate) struct Peer {
     pub(crate) fork_check: ForkCheck,
     /// While this exists, the peer gets no other request.
     pub(crate) branch_search: Option<BranchSearch>,
+    /// Unused unless `fork_check` is `Conflicting`.
+    pub(crate) common_prefix: CommonPrefix,
     /// The deadline and the reason of a ban that waits for the fork check. The peer gets no other request.
     pub(crate) pending_ban: Option<(Duration, String)>,
     pub(super) estimate: SpeedEstimate,
@@ -172,14 +175,19 @@ impl Peer {
     pub(crate) fn get_pieces(&self, height: u64) -> PieceMask {
         if self.announcement.raw_heights.contains(&height) {
             PieceMask::MAX
-        } else {
+        } else if height < self.get_shared_end() {
             self.piece_offers.get(height)
+        } else {
+            0
         }
     }
 
     /// Like [`Announcement::offers_response`], and also for pieces.
     pub(crate) fn offers_response(&self, request: &Request) -> bool {
         match *request {
+            Request::Headers { ref heights } if self.is_conflicting() => {
+                heights.end <= self.get_next_height()
+            }
             Request::BodyPiece { height, index } => self.get_pieces(height) >> index & 1 == 1,
             Request::Statement(ref request) => self.key_claims.offers_statement(request),
             Request::SliceHashes { epoch } => self.key_claims.manifest_epochs.contains(&epoch),
@@ -187,9 +195,19 @@ impl Peer {
         }
     }
 
-    /// The height after the tip that the peer claims.
+    /// The height after the tip that the peer claims, or after the headers that it can supply from another branch.
     pub(crate) fn get_next_height(&self) -> u64 {
-        self.announcement.tip.map_or(0, |tip| tip.height.saturating_add(1))
+        let next_height = self.announcement.tip.map_or(0, |tip| tip.height.saturating_add(1));
+        if self.is_conflicting() { next_height.min(self.common_prefix.get_header_end()) } else { next_height }
+    }
+
+    pub(crate) fn is_conflicting(&self) -> bool {
+        self.fork_check == ForkCheck::Conflicting
+    }
+
+    /// The peer's data below this height concerns the local chain.
+    pub(crate) fn get_shared_end(&self) -> u64 {
+        if self.is_conflicting() { self.common_prefix.get_usable_end() } else { u64::MAX }
     }
 
     /// Whether the peer has neither an overdue request nor a pending retry time.
@@ -229,7 +247,7 @@ impl Peer {
         self.outstanding_count < MAX_OUTSTANDING_REQUESTS
             && self.pending_ban.is_none()
             && self.branch_search.is_none()
-            && self.fork_check != ForkCheck::Conflicting
+            && self.get_shared_end() > 0
     }
 
     /// Counts a response against the trust window until [`Peer::end_verification`].
@@ -368,6 +386,7 @@ impl Peers {
             may_have_shard_copy: false,
             fork_check: ForkCheck::Idle { matched_tip: None, retry_at: now },
             branch_search: None,
+            common_prefix: CommonPrefix::default(),
             pending_ban: None,
             speed: estimate.get_speed(self.typical),
             estimate,

@@ -4,6 +4,7 @@ use rangemap::RangeSet;
 
 use super::Protocol;
 use crate::fetch::Requester;
+use crate::state::common_prefix::{find_outdated_announcement, restrict_announcement};
 use crate::state::forks;
 use crate::state::holders::record_holdings;
 use crate::state::local::LocalChain;
@@ -13,7 +14,7 @@ use crate::wire::message::{ARCHIVE_SLICE, Announcement};
 impl Protocol {
     /// Takes constant time in the number of peers.
     pub(super) fn handle_announcement(&mut self, connection: ConnectionId, mut announcement: Announcement) {
-        let Self { node, peering, fetcher, actions, .. } = self;
+        let Self { node, peering, fetcher, .. } = self;
         let Some(peer) = fetcher.peers.get_mut(connection) else { return };
         let is_dropped = fetcher.blame.is_dropped(node.now.monotonic, peer.info.key);
         if announcement.slice == ARCHIVE_SLICE && !is_dropped {
@@ -27,6 +28,25 @@ impl Protocol {
         peer.unsaved_heights.clone_from(&announcement.raw_heights);
         announcement.raw_heights.extend(peer.window_heights.iter().cloned());
         peer.piece_offers.remove_complete(&announcement.raw_heights);
+        self.apply_announcement(connection, announcement);
+    }
+
+    /// Follows the common prefix of a peer on another branch, and the epochs that the local chain has sealed in it.
+    pub(super) fn update_restriction(&mut self, connection: ConnectionId) {
+        let peer = self.fetcher.peers.get(connection);
+        if let Some(announcement) = peer.and_then(|peer| find_outdated_announcement(&self.node.local, peer)) {
+            self.apply_announcement(connection, announcement);
+            self.fetcher.requests.polls.schedule_poll(Requester::Headers);
+            self.fetcher.requests.polls.schedule_poll(Requester::Certificates);
+        }
+    }
+
+    fn apply_announcement(&mut self, connection: ConnectionId, mut announcement: Announcement) {
+        let Self { node, peering, fetcher, actions, .. } = self;
+        let Some(peer) = fetcher.peers.get_mut(connection) else { return };
+        if peer.is_conflicting() {
+            restrict_announcement(&node.local, peer, &mut announcement);
+        }
         let has_other_holdings = has_other_holdings(&peer.announcement, &announcement);
         for requester in iter_supplied_requesters(&node.local, &peer.announcement, &announcement) {
             fetcher.requests.polls.schedule_poll(requester);

@@ -364,6 +364,7 @@ impl Protocol {
                 if self.headers.handle_appended(node, peering, fetcher, actions, source, result) {
                     self.announcer.handle_new_header(node, peering, fetcher, actions, source);
                 }
+                self.update_restriction(source);
             }
             Outcome::TipCompared { source, tip, is_different } => {
                 forks::handle_comparison(node, fetcher, actions, source, tip, is_different)

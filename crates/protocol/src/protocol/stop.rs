@@ -1,7 +1,6 @@
 //! What a driver does before it exits.
 
 use super::Protocol;
-use crate::fetch::ForkCheck;
 use crate::state::forks;
 use crate::wire::job::Job;
 use crate::wire::peering_message::ForkEvidence;
@@ -14,7 +13,7 @@ impl Protocol {
 
     /// Whether a peer on another certified branch is connected. It is disconnected once it says that it has halted.
     pub fn has_conflicting_peer(&self) -> bool {
-        self.fetcher.peers.iter().any(|(_, peer)| peer.fork_check == ForkCheck::Conflicting)
+        self.fetcher.peers.iter().any(|(_, peer)| peer.is_conflicting())
     }
 
     /// Returns the job that saves the latest changes of the address book, if there are any.

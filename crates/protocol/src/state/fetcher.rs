@@ -155,6 +155,9 @@ impl Fetcher {
         error: JobError,
     ) -> Duration {
         match error {
+            // The search for the fork requests headers of the other branch.
+            JobError::UncertifiedConflict { .. }
+                if self.peers.get(source).is_some_and(|peer| peer.is_conflicting()) => {}
             JobError::Lie(reason) | JobError::UncertifiedConflict { reason, .. } => {
                 self.ban_sender(node, peering, actions, source, reason)
             }

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use super::common_prefix;
 use super::fetcher::Fetcher;
 use super::node::NodeState;
 use crate::fetch::{BranchSearch, ForkCheck, Need, Peer, Priority, Requester};
@@ -38,6 +39,8 @@ pub(crate) fn check_tip(
         fetcher.ban_sender(node, peering, actions, connection, reason);
     } else if peer.fork_check == ForkCheck::Conflicting && peering.is_peer_halted(connection) {
         peering.drop_peer(node.now, connection, "is on another certified branch", actions);
+    } else if peer.is_conflicting() {
+        probe_common_prefix(node, fetcher, actions, connection);
     } else if matches!(peer.fork_check, ForkCheck::Due(due_at) if now >= due_at) {
         request_header(node, fetcher, actions, connection);
     } else if let ForkCheck::Idle { matched_tip, retry_at } = &mut peer.fork_check
@@ -109,16 +112,44 @@ fn request_header(node: &NodeState, fetcher: &mut Fetcher, actions: &mut Actions
     let Some(peer) = fetcher.peers.get_mut(connection) else { return };
     let common_height = peer.get_next_height().min(node.local.get_next_height()).checked_sub(1);
     let Some(height) = peer.branch_search.map(|search| search.probe_height).or(common_height) else { return };
-    // The engine sends nothing to a peer with either of these.
+    let (is_sent, peer) = send_header_request(node, fetcher, actions, connection, height);
+    if is_sent {
+        peer.fork_check = ForkCheck::Requested(height);
+    }
+}
+
+fn probe_common_prefix(
+    node: &NodeState,
+    fetcher: &mut Fetcher,
+    actions: &mut Actions,
+    connection: ConnectionId,
+) {
+    if let Some(height) =
+        fetcher.peers.get(connection).and_then(|peer| common_prefix::find_probe_height(node, peer))
+    {
+        let (is_sent, peer) = send_header_request(node, fetcher, actions, connection, height);
+        common_prefix::record_probe(node, peer, height, is_sent);
+    }
+}
+
+/// Returns whether the request for `height` was sent to the connected peer `connection`, and that peer.
+fn send_header_request<'a>(
+    node: &NodeState,
+    fetcher: &'a mut Fetcher,
+    actions: &mut Actions,
+    connection: ConnectionId,
+    height: u64,
+) -> (bool, &'a mut Peer) {
+    let peer = fetcher.peers.get_mut(connection).expect("the peer is connected");
+    // The engine may send nothing to a peer with any of these.
+    let fork_check = std::mem::replace(&mut peer.fork_check, ForkCheck::Answered);
     let (pending_ban, branch_search) = (peer.pending_ban.take(), peer.branch_search.take());
     let request = Request::Headers { heights: height..height + 1 };
     let need = Need::new(Requester::ForkCheck, Priority::Urgent, request, ESTIMATED_RESPONSE_BYTES);
     let is_sent = fetcher.get_engine(node, actions).fetch_from(need, connection).is_some();
     let peer = fetcher.peers.get_mut(connection).expect("a request removes no peer");
-    (peer.pending_ban, peer.branch_search) = (pending_ban, branch_search);
-    if is_sent {
-        peer.fork_check = ForkCheck::Requested(height);
-    }
+    (peer.fork_check, peer.pending_ban, peer.branch_search) = (fork_check, pending_ban, branch_search);
+    (is_sent, peer)
 }
 
 pub(crate) fn handle_refusal(node: &NodeState, fetcher: &mut Fetcher, connection: ConnectionId) {
@@ -156,6 +187,9 @@ pub(crate) fn handle_verdict(
     let Some(peer) = fetcher.peers.get_mut(source) else { return };
     let is_requested = peer.fork_check == ForkCheck::Requested(first_height);
     advance_check(peer, node.now.monotonic, first_height, result);
+    if peer.is_conflicting() {
+        common_prefix::record_verdict(peer, first_height, result);
+    }
     if is_requested && let Err(JobError::UncertifiedConflict { held_headers: Some(evidence), .. }) = result {
         // The retired validators may be the current ones of the peer, whose own search may end after the ban.
         peering.send_evidence(source, evidence, actions);
@@ -167,7 +201,7 @@ fn advance_check(peer: &mut Peer, now: Duration, first_height: u64, result: &Res
     let start_height = peer.branch_search.map_or(0, |search| search.start_height);
     match (result, peer.fork_check) {
         (_, ForkCheck::Conflicting) if peer.pending_ban.is_some() => {}
-        (Err(JobError::Conflict(_) | JobError::ClearedConflict { probe_height: None }), _)
+        (Err(JobError::Conflict(_) | JobError::ClearedConflict { probe_height: None, .. }), _)
         | (_, ForkCheck::Conflicting) => mark_conflicting(peer),
         (Err(JobError::Lie(_)), _) => end_check(peer),
         // The current validators may have certified later headers of that branch, so the check continues.
@@ -179,7 +213,7 @@ fn advance_check(peer: &mut Peer, now: Duration, first_height: u64, result: &Res
             peer.pending_ban = Some((now + BAN_TIMEOUT, reason.clone()));
         }
         (_, check) if peer.branch_search.is_some() && check != ForkCheck::Requested(first_height) => {}
-        (&Err(JobError::ClearedConflict { probe_height: Some(probe_height) }), _) => {
+        (&Err(JobError::ClearedConflict { probe_height: Some(probe_height), .. }), _) => {
             peer.pending_ban = None;
             continue_search(peer, BranchSearch { start_height, end_height: first_height, probe_height });
         }
@@ -237,7 +271,10 @@ pub(crate) fn defer_ban(
     let (now, Some(peer)) = (node.now.monotonic, fetcher.peers.get_mut(connection)) else { return false };
     let tip = peer.announcement.tip;
     match peer.fork_check {
-        ForkCheck::Conflicting => return true,
+        ForkCheck::Conflicting => {
+            peer.common_prefix.false_response_count += 1;
+            return true;
+        }
         _ if peer.branch_search.is_some() => return true,
         ForkCheck::Answered => return false,
         _ if tip.zip(node.local.get_tip()).is_none_or(|(claimed, held)| claimed == held) => return false,

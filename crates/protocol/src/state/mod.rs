@@ -2,6 +2,7 @@
 
 pub(crate) mod blame;
 pub(crate) mod certificates;
+pub(crate) mod common_prefix;
 pub(crate) mod config;
 pub(crate) mod fetcher;
 pub(crate) mod forks;

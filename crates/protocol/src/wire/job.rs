@@ -381,6 +381,8 @@ pub enum JobError {
     ClearedConflict {
         /// An earlier height at which the sender's header decides that; `None` if its branch lacks the pin.
         probe_height: Option<u64>,
+        /// The response shows that both branches have the blocks below this height.
+        common_end_height: u64,
     },
     /// The response differs from the held chain, and the current validators did not certify it. That is a lie, unless
     /// they certified an earlier header of the sender's branch, which then handed over.

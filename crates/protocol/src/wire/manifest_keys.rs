@@ -51,6 +51,11 @@ struct WireIndices {
 }
 
 impl KeyClaims {
+    /// Keeps only what excuses the sender's data. The statements of another branch would look like those of a stolen key.
+    pub(crate) fn withdraw_offers(&mut self) {
+        (self.statements, self.manifest_epochs, self.reports) = Default::default();
+    }
+
     /// The statements and the refuted manifest of a disabled key stay on offer, since a peer needs them to check the
     /// report.
     pub(crate) fn new(inventory: &Inventory, has_shard_copy: bool) -> Self {

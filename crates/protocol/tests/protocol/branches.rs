@@ -146,7 +146,7 @@ fn report_conflict(_height: u64) -> Result<(), JobError> {
 }
 
 fn report_undecided_branch() -> Result<(), JobError> {
-    Err(JobError::ClearedConflict { probe_height: Some(CLEARED_HEIGHT) })
+    Err(JobError::ClearedConflict { probe_height: Some(CLEARED_HEIGHT), common_end_height: 0 })
 }
 
 fn report_uncertified_branch(held_headers: Option<ForkEvidence>) -> Result<(), JobError> {
@@ -346,7 +346,7 @@ fn halted_node_sends_evidence_and_waits_for_that_of_the_peer() {
 fn peer_of_a_cleared_branch_gets_no_ban_and_no_further_request() {
     let mut pair = Pair::new(0);
     let get_verdict = |height| match height {
-        CLEARED_HEIGHT => Err(JobError::ClearedConflict { probe_height: None }),
+        CLEARED_HEIGHT => Err(JobError::ClearedConflict { probe_height: None, common_end_height: 0 }),
         _ => report_undecided_branch(),
     };
     pair.run_steps(get_verdict);
@@ -354,6 +354,30 @@ fn peer_of_a_cleared_branch_gets_no_ban_and_no_further_request() {
     pair.run_steps(get_verdict);
     assert_eq!(pair.requested_heights, [190, CLEARED_HEIGHT]);
     assert!(!pair.is_halted && pair.count_banned_peers() == 0);
+}
+
+#[test]
+fn peer_of_a_cleared_branch_offers_only_the_epochs_below_the_fork() {
+    for fork_height in 0..190 {
+        let mut pair = Pair::connect_peer(0);
+        let announcement = Announcement {
+            tip: Some(Tip { height: 190, id: BlockId([4; 32]), timestamp_ms: 0 }),
+            slice_epochs: std::iter::once(0..190).collect(),
+            ..Announcement::default()
+        };
+        pair.protocol.handle_event(pair.now, receive_announcement(1, announcement));
+        pair.run_steps(|height| match height.cmp(&fork_height) {
+            std::cmp::Ordering::Less => Ok(()),
+            std::cmp::Ordering::Equal => {
+                Err(JobError::ClearedConflict { probe_height: None, common_end_height: fork_height })
+            }
+            _ if height == 190 => Err(JobError::ClearedConflict { probe_height: None, common_end_height: 0 }),
+            _ => report_uncertified_branch(None),
+        });
+        assert_eq!(pair.protocol.list_peers(pair.now)[0].slice_epoch_count, fork_height);
+        assert!(pair.requested_heights.len() <= 16, "{:?}", pair.requested_heights);
+        assert!(!pair.is_halted && pair.count_banned_peers() == 0);
+    }
 }
 
 #[test]

@@ -3,7 +3,7 @@
 
 use std::io;
 
-use cistern_ledger::BlockPin;
+use cistern_ledger::{BlockPin, HeightOffset};
 
 use super::Store;
 use crate::error::{Result, map_io_error};
@@ -45,12 +45,20 @@ impl Store {
         let file = self.directory.file_system.open_file(&self.directory.root.join(name), OpenMode::Read)?;
         let mut bytes = vec![0; file.get_length()?.min(MAX_LINE_BYTES) as usize];
         file.read_bytes(0, &mut bytes)?;
-        Ok(parse_held_block(&String::from_utf8_lossy(&bytes)))
+        Ok(parse_held_block(
+            &String::from_utf8_lossy(&bytes),
+            HeightOffset::from_ledger(&*self.genesis.ledger),
+        ))
     }
 }
 
-/// Parses "conflicting certified headers at height HEIGHT: held ID, received ID".
-fn parse_held_block(text: &str) -> Option<BlockPin> {
-    let (height, ids) = text.split_once(" at height ")?.1.split_once(": held ")?;
-    format!("{height}:{}", ids.split_once(',')?.0).parse().ok()
+/// Parses "conflicting certified headers at height HEIGHT: held ID, received ID", or the same with "chain height #HEIGHT".
+fn parse_held_block(text: &str, offset: HeightOffset) -> Option<BlockPin> {
+    let (offset, suffix) = match text.split_once(" at chain height #") {
+        Some((_, suffix)) => (offset, suffix),
+        None => (HeightOffset(0), text.split_once(" at height ")?.1),
+    };
+    let (height, ids) = suffix.split_once(": held ")?;
+    let block: BlockPin = format!("{height}:{}", ids.split_once(',')?.0).parse().ok()?;
+    Some(BlockPin { height: offset.to_height(block.height).ok()?, ..block })
 }

@@ -26,7 +26,7 @@ use self::inherited::InheritedBlocks;
 use self::shards::Shards;
 use self::sizes::CertificateSizes;
 use self::sync::CertificateSync;
-use crate::fetch::{ForkCheck, Need, Peer, PendingRequest, Priority, Requester};
+use crate::fetch::{Need, Peer, PendingRequest, Priority, Requester};
 use crate::peers::Peering;
 use crate::state::fetcher::Fetcher;
 use crate::state::holders::is_dialable;
@@ -208,7 +208,11 @@ impl Certificates {
                 let mut claims = Vec::from_iter(intervals.clone().zip(claims));
                 let local = &node.local.certificates;
                 claims.retain(|(interval, claim)| claim.may_add_to(local.get_weight(*interval)));
-                self.shards.add_claims(node, fetcher, source, &claims);
+                let shared_end = fetcher.peers.get(source).map_or(u64::MAX, Peer::get_shared_end);
+                claims.retain(|entry| get_interval_heights(entry.0).start < shared_end);
+                let whole_count =
+                    claims.partition_point(|entry| get_interval_heights(entry.0).end <= shared_end);
+                self.shards.add_claims(node, fetcher, source, &claims[..whole_count]);
                 self.sync.add_index(node, fetcher, source, intervals, claims);
             }
             (Request::Certificates { interval, heights }, CertificateResponse::Stored { has_changed }) => {
@@ -272,9 +276,9 @@ fn is_witness(node: &NodeState, peer: &Peer, interval: u64) -> bool {
         && (peer.announcement.raw_heights.contains(&height) || peer.has_slice(node.local.find_epoch(height)))
 }
 
-/// Whether the claims of `peer` concern the held chain. A peer on another certified branch gets no requests.
+/// Whether the claims of `peer` concern the held chain. A peer on another certified branch is only a source of common history.
 fn shares_branch(peer: &Peer) -> bool {
-    peer.fork_check != ForkCheck::Conflicting
+    !peer.is_conflicting()
 }
 
 /// The dialable peers that `is_eligible` accepts, or if there is none, those that dialed in.

@@ -146,7 +146,7 @@ impl CertificateSync {
     /// Whether a peer claims certificates of the interval of `height`, may yet do so, or is still receiving some.
     pub(super) fn has_potential_source(&self, node: &NodeState, fetcher: &Fetcher, height: u64) -> bool {
         let held_weight = node.local.certificates.total_weight;
-        fetcher.peers.iter().filter(|(_, peer)| shares_branch(peer)).any(|(connection, peer)| {
+        fetcher.peers.iter().filter(|(_, peer)| height < peer.get_shared_end()).any(|(connection, peer)| {
             peer.is_syncing()
                 || !node.local.certificates.has_had_weight(peer.announcement.certificate_weight)
                     && self.sources.get(&connection).is_none_or(|source| {
@@ -411,6 +411,7 @@ impl CertificateSync {
                 }
                 let source = self.sources.entry(connection).or_default();
                 let mut open_heights = source.list_open_heights(node, interval);
+                open_heights.retain(|&height| height < peer.get_shared_end());
                 if open_heights.is_empty() {
                     source.claims.entry(interval).and_modify(|claim| claim.has_raw = false);
                     let held_weight = node.local.certificates.get_weight(interval);
@@ -466,8 +467,17 @@ impl CertificateSync {
                 && peer.get_next_height() == node.local.get_next_height()
                 && !node.local.certificates.has_had_weight(peer.announcement.certificate_weight)
         };
+        // The weight of another branch says nothing about common history.
+        let may_have_missing = |peer: &Peer| {
+            !shares_branch(peer)
+                && node
+                    .local
+                    .certificates
+                    .first_missing_height
+                    .is_some_and(|height| height < peer.get_shared_end())
+        };
         let connections = draw_peers(node, fetcher, |connection, peer| {
-            (claims_more(node, peer) || includes_lower && claims_other(peer))
+            (claims_more(node, peer) || may_have_missing(peer) || includes_lower && claims_other(peer))
                 && peer.get_next_height() <= node.local.get_next_height() + MAX_SOURCE_LEAD_BLOCKS
                 && self
                     .sources

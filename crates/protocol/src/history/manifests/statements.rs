@@ -44,6 +44,9 @@ impl StatementSync {
         claims.reports.shrink_to_fit();
         // A droplet may be verified after its sender has replaced the copy.
         claims.copied_epoch_end = claims.copied_epoch_end.max(peer.key_claims.copied_epoch_end);
+        if peer.is_conflicting() {
+            claims.withdraw_offers();
+        }
         peer.key_claims = claims;
         self.sources.insert(connection);
     }

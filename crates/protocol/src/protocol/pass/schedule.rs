@@ -222,6 +222,8 @@ impl Protocol {
             || self.peering.is_touring()
             || fetcher.get_local_error(now).is_some()
             || forks::is_comparing_branches(fetcher)
-            || fetcher.peers.iter().any(|(_, peer)| !peer.is_responsive(now) || peer.pending_ban.is_some())
+            || fetcher.peers.iter().any(|(_, peer)| {
+                !peer.is_responsive(now) || peer.pending_ban.is_some() || peer.common_prefix.probe.is_some()
+            })
     }
 }

@@ -7,6 +7,9 @@ use crate::wire::message::Load;
 impl Protocol {
     pub(super) fn review_tips(&mut self) {
         forks::check_all_tips(&self.node, &mut self.peering, &mut self.fetcher, &mut self.actions);
+        for connection in self.fetcher.peers.list_connections(|peer| peer.is_conflicting()) {
+            self.update_restriction(connection);
+        }
         self.announcer.refresh_certificates(&self.node);
     }
 

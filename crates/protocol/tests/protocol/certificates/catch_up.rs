@@ -118,7 +118,7 @@ fn peer_on_a_cleared_branch_claims_no_certificate() {
     };
     harness.events.push_back(receive_announcement(1, announcement.clone()));
     harness.run_for(SECOND);
-    let result = Err(JobError::ClearedConflict { probe_height: None });
+    let result = Err(JobError::ClearedConflict { probe_height: None, common_end_height: 0 });
     harness.events.push_back(Event::Outcome(Outcome::HeadersAppended { source: ConnectionId(1), result }));
     // A higher weight voids the index that the peer has sent, and it is asked for no other.
     harness

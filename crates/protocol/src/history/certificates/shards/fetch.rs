@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use cistern_code::certificates::{BundleRoot, DATA_SHARD_COUNT, HeightMask};
+use cistern_code::certificates::{BundleRoot, DATA_SHARD_COUNT, HeightMask, get_interval_heights};
 
 use super::Purpose;
 use super::responses::{Responses, Usage};
-use crate::fetch::{Lateness, Need, Priority, Requester};
+use crate::fetch::{Lateness, Need, Peer, Priority, Requester};
 use crate::history::certificates::{draw_peers, run_job};
 use crate::peers::Peering;
 use crate::state::fetcher::Fetcher;
@@ -101,7 +101,9 @@ impl ShardFetch {
     pub(super) fn update_peers(&mut self, node: &NodeState, fetcher: &Fetcher) {
         self.responses.remove_closed_connections(fetcher);
         self.responses.expire_visits(node, fetcher);
-        self.drawn_peers.retain(|&source| fetcher.peers.get(source).is_some());
+        let mut drawn_peers = std::mem::take(&mut self.drawn_peers);
+        drawn_peers.retain(|&source| fetcher.peers.get(source).is_some_and(|peer| self.is_source(peer)));
+        self.drawn_peers = drawn_peers;
         self.awaited_peers.retain(|&source| {
             // The later requests of a peer lag merely because they are queued.
             let oldest_claim =
@@ -111,6 +113,13 @@ impl ShardFetch {
                 && (fetcher.peers.get(source))
                     .is_some_and(|peer| peer.is_responsive(node.get_time()) && peer.has_credit())
         });
+    }
+
+    /// A peer on another branch supplies the shards of common history, and counts as no holder.
+    fn is_source(&self, peer: &Peer) -> bool {
+        !peer.is_conflicting()
+            || !self.purpose.counts_holders()
+                && get_interval_heights(self.interval).end <= peer.get_shared_end()
     }
 
     /// Liars answer first, so holders are counted only once no peer is awaited.
@@ -242,7 +251,8 @@ impl ShardFetch {
         let further_count = self.count_further_peers();
         if further_count > 0 && !self.has_expired(node, fetcher, self.progress_at) {
             let is_new = |source| !self.drawn_peers.contains(&source) && !self.responses.has_response(source);
-            let mut sources = draw_peers(node, fetcher, |source, _| is_new(source));
+            let mut sources =
+                draw_peers(node, fetcher, |source, peer| is_new(source) && self.is_source(peer));
             sources.truncate(further_count);
             self.drawn_peers.extend(&sources);
             self.awaited_peers.extend(sources);
