@@ -19,6 +19,24 @@ impl HeaderChain {
         self.call_store(|store| Ok(store.get_next_height()))
     }
 
+    /// Fails if the chain is known to continue beyond the stored headers: later ones were lost, or a pin is not reached.
+    pub fn check_tip(&self) -> Result<(), LocalError> {
+        self.check_pins()?;
+        let fault = self.call_store(|store| {
+            Ok(store.find_fault().filter(|fault| fault.unreadable_heights.contains(&store.get_next_height())))
+        })?;
+        fault.map_or(Ok(()), |fault| {
+            Err(LocalError(format!("the newest blocks are unavailable: {}", fault.cause)))
+        })
+    }
+
+    fn check_pins(&self) -> Result<(), LocalError> {
+        let pin = self.call_store(|store| Ok(store.find_unlinked_pin()))?;
+        pin.map_or(Ok(()), |pin| {
+            Err(LocalError(format!("the headers do not reach the pinned block {pin} yet")))
+        })
+    }
+
     /// Returns the headers of `heights`, once they are durable.
     pub fn read_headers(&self, heights: Range<u64>) -> Result<Vec<Header>, LocalError> {
         self.read_durable(heights.end, |store| store.read_headers(heights))
@@ -43,9 +61,7 @@ impl HeaderChain {
         end_height: u64,
         read: impl FnOnce(&Store) -> Result<T, StoreError>,
     ) -> Result<T, LocalError> {
-        if let Some(pin) = self.call_store(|store| Ok(store.find_unlinked_pin()))? {
-            return Err(LocalError(format!("the headers do not reach the pinned block {pin} yet")));
-        }
+        self.check_pins()?;
         self.call_store(|store| {
             let result = read(store)?;
             end_height.checked_sub(1).map_or(Ok(()), |height| store.sync_header(height))?;

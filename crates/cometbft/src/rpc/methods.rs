@@ -68,7 +68,11 @@ impl Methods {
     fn select_height(&self, parameters: &Parameters, extra_count: u64) -> Result<u64, RpcError> {
         let first_height = self.ledger.first_height;
         let max_height = first_height + self.node.get_header_chain().get_next_height()? + extra_count - 1;
-        match parameters.get_number("height")?.unwrap_or(max_height) {
+        let height = parameters.get_number("height")?;
+        if height.is_none_or(|height| height > max_height) {
+            self.node.get_header_chain().check_tip()?;
+        }
+        match height.unwrap_or(max_height) {
             0 if max_height > 0 => Err(RpcError::Refused("height must be greater than 0, but got 0".into())),
             _ if max_height < first_height => Err(RpcError::Refused("the node has no block yet".into())),
             height if height > max_height => Err(RpcError::Refused(format!(

@@ -38,7 +38,7 @@ fn write_proof_prefix(
     height: u64,
     file: SpooledTempFile,
 ) -> Result<ProofPrefix, LocalError> {
-    let (mut writer, mut header_count) = (BufWriter::new(file), 0);
+    let (mut writer, mut header_count, mut last_height) = (BufWriter::new(file), 0, height);
     let pending_calls = context.store.get_pending_calls();
     let link_bytes = write_pin_link(context, height, &mut writer)?;
     let mut write_result = writer.write_all(&encode_proof_start(0));
@@ -47,9 +47,10 @@ fn write_proof_prefix(
             let mut prefix = Vec::new();
             context.genesis.ledger.write_record_prefix(&header, certificate.as_ref(), &mut prefix);
             write_result = pending_calls.run_call("write", || writer.write_all(&prefix));
-            header_count += 1;
+            (header_count, last_height) = (header_count + 1, header.height);
         }
     }))?;
+    context.finish_job(context.store.sync_header(last_height))?;
     (write_result
         .and_then(|()| pending_calls.run_call("write", || finish_prefix(writer, link_bytes, header_count))))
     .map_err(describe_write_error)

@@ -184,10 +184,19 @@ impl Feed<'_> {
             return Ok(());
         }
         let end_height = end_height.min(start_height.saturating_add(self.batch_limit.max_block_count));
-        match self.convert_blocks(start_height, end_height) {
-            Ok((converter, records)) => self.post_records(start_height, converter, &records),
-            Err(error) => self.handle_source_error(error),
+        let (converter, records) = match self.convert_blocks(start_height, end_height) {
+            Ok(batch) => batch,
+            Err(error) => return self.handle_source_error(error),
+        };
+        let batch_end = converter.get_next_height();
+        self.post_records(start_height, converter, &records)?;
+        // After a repair, the node asks for every later block that it has pruned. If it has lost one, it names that again.
+        if !self.is_staging && self.next_height == batch_end && batch_end < goal_height.min(source_end_height)
+        {
+            let held_height = self.fetch_status()?.protocol.held_height;
+            self.next_height = held_height.map_or(batch_end, |height| batch_end.max(height + 1));
         }
+        Ok(())
     }
 
     /// Returns a batch of records from `start_height` on, and the converter after it.
