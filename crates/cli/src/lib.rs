@@ -4,6 +4,7 @@
 mod client;
 mod commands;
 mod genesis;
+mod header_directory;
 mod heights;
 mod input;
 mod keepalive;

@@ -138,8 +138,8 @@ pub enum RecordFault {
     #[error("it is block {found_id}, but the certified chain has block {expected_id}")]
     Mismatch { found_id: BlockId, expected_id: BlockId },
     #[error(
-        "it must link to the known block at height {anchor_height}, and the inputs end before that; import them in one \
-         command with the later blocks"
+        "it must link to the known block at height {anchor_height}, and the inputs end before that pinned or previously \
+         stored block; import them in one command with the later blocks"
     )]
     Unlinked { anchor_height: u64 },
     #[error(
@@ -151,6 +151,13 @@ pub enum RecordFault {
     Chain(#[from] ChainError),
     #[error(transparent)]
     Body(#[from] BodyError),
+}
+
+impl ImportError {
+    /// Whether the inputs may be correct, and only end below a block that they must link to.
+    pub(crate) fn is_unlinked(&self) -> bool {
+        matches!(self, Self::Record { cause, .. } if matches!(**cause, RecordFault::Unlinked { .. }))
+    }
 }
 
 /// Logs damage and returns `None` for it, because the inputs may replace what it has removed.

@@ -1,6 +1,8 @@
 //! Starts a node and waits for its end.
 
+use std::error::Error;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cistern_code::BufferPool;
 use cistern_protocol::{Event, Outcome, Protocol, Role, StreamId};
@@ -19,12 +21,15 @@ use crate::executor::{Executor, ExecutorOptions, load_stored_state, open_output,
 use crate::handle::NodeHandle;
 use crate::handle::single_read::ReadLimits;
 use crate::hooks::NodeHooks;
+use crate::import::ImportError;
 use crate::pending_copies::{add_pending_copy, copy_pending_blocks, has_pending_copy, run_pending_copies};
 use crate::port_mapping::maintain_mapping;
 use crate::read_cache::ReadCache;
 use crate::signer::SignerThread;
 use crate::transport::SocketLimits;
 use crate::upload_meter::UploadMeter;
+
+const HEADER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A running node. Dropping it stops the node without waiting.
 pub struct Node {
@@ -36,6 +41,39 @@ impl Node {
     /// Opens the store and the output, listens, and spawns the node's tasks on the current tokio runtime,
     /// which needs I/O and timers enabled. A current-thread runtime is the most efficient.
     pub async fn start(config: NodeConfig, hooks: NodeHooks) -> Result<Self, NodeError> {
+        let is_unlinked =
+            |error: &(dyn Error + 'static)| error.downcast_ref().is_some_and(ImportError::is_unlinked);
+        match Self::open(config.clone(), hooks.clone()).await {
+            Err(NodeError::Archive(error)) if is_unlinked(&*error) && !config.seeds.is_empty() => {
+                tracing::warn!(
+                    "the archive ends below a pinned or previously stored block; waiting for the peers' headers"
+                );
+                Self::fetch_anchored_headers(&config, &hooks).await?;
+                Self::open(config, hooks).await
+            }
+            result => result,
+        }
+    }
+
+    /// Runs a node that stores only headers, until they reach every known block.
+    async fn fetch_anchored_headers(config: &NodeConfig, hooks: &NodeHooks) -> Result<(), NodeError> {
+        let config = NodeConfig {
+            is_dry_run: true,
+            maps_port: false,
+            archive_paths: Vec::new(),
+            manifest_signers: Vec::new(),
+            output: None,
+            ..config.clone()
+        };
+        let node = Self::open(config, NodeHooks { on_start: None, ..hooks.clone() }).await?;
+        while node.handle.get_status().await.is_ok_and(|status| status.protocol.anchor_height.is_some()) {
+            tokio::time::sleep(HEADER_POLL_INTERVAL).await;
+        }
+        node.handle.shutdown();
+        node.wait().await
+    }
+
+    async fn open(config: NodeConfig, hooks: NodeHooks) -> Result<Self, NodeError> {
         config.validate()?;
         let (on_start, signers) = (hooks.on_start.clone(), config.manifest_signers.clone());
         let mapped_seeds = (config.maps_port && config.advertise.is_none() && config.role != Role::Reader)

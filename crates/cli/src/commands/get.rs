@@ -13,6 +13,7 @@ use super::status::explain_not_ready;
 use super::write_output;
 use crate::Unavailable;
 use crate::client::ClientOptions;
+use crate::header_directory::HeaderDirectory;
 use crate::options::NetworkSelection;
 use crate::paths::create_path_parser;
 use crate::runner::NodeRunner;
@@ -49,9 +50,9 @@ pub(crate) fn get_block(options: GetOptions, hooks: NodeHooks) -> Result<()> {
             false => write_output(&client.fetch_block(&format!("/v1/blocks/{height}"))?),
         };
     }
-    let directory = tempfile::tempdir().context("cannot create a temporary directory for the headers")?;
+    let directory = HeaderDirectory::create()?;
     let config =
-        network.load_options()?.create_client_config(data_dir.as_deref().unwrap_or(directory.path()))?;
+        network.load_options()?.create_client_config(data_dir.as_deref().unwrap_or(directory.get_path()))?;
     let height = cistern_ledger::HeightOffset::from_ledger(&*config.genesis.ledger).to_height(height)?;
     let runner = NodeRunner::new_client(NodeConfig { role: Role::Reader, ..config }, hooks);
     let timeout = client.get_timeout();

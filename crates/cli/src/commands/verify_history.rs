@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use cistern_node::internal::{
     ArchiveReport, CheckConfig, CheckError, CheckProgress, CheckReport, Shortfall, check_archive,
     check_network,
@@ -16,6 +16,7 @@ use indicatif::MultiProgress;
 use super::import::create_input;
 use super::status::escape_control_characters;
 use super::write_report;
+use crate::header_directory::HeaderDirectory;
 use crate::options::NodeOptions;
 use crate::paths::create_path_parser;
 use crate::progress::{Progress, ProgressReporter};
@@ -74,9 +75,9 @@ pub(crate) fn verify_history(
     if let Some(until_epoch) = until_epoch.filter(|&epoch| epoch < from_epoch) {
         bail!(UsageError(format!("--until-epoch {until_epoch} is below --from-epoch {from_epoch}")));
     }
-    let directory = tempfile::tempdir().context("cannot create a temporary directory for the headers")?;
+    let directory = HeaderDirectory::create()?;
     let settings = settings.require_peers(peers, if network { "--network" } else { "--archive" })?;
-    let mut node = settings.create_client_config(work_dir.as_deref().unwrap_or(directory.path()))?;
+    let mut node = settings.create_client_config(work_dir.as_deref().unwrap_or(directory.get_path()))?;
     node.max_holders_per_subnet =
         options.max_holders_per_subnet.map_or(node.max_holders_per_subnet, NonZeroU32::get);
     let min_count = node.genesis.coding.min_saved_slices;

@@ -376,6 +376,44 @@ fn genesis_ignores_a_halt_of_the_chain() {
     );
 }
 
+#[test]
+fn rpc_does_not_take_lost_headers_for_the_end_of_the_chain() {
+    let workspace = Workspace::new(0);
+    let (_chain, source) = start_chain(&workspace, 5010);
+    let mut node = start_node(&workspace, "--data-dir data");
+    run_expecting(&mut create_feed_command(&workspace, source, &node, 5010), 0, "");
+    node.stop(Signal::TERM);
+    std::fs::remove_file(workspace.get_path("data/headers/tip")).unwrap();
+    let node = start_node(&workspace, "--data-dir data");
+    for target in ["/block?height=5008", "/header", "/commit", "/validators"] {
+        let response = call_rpc(&node, target, None);
+        assert!(response["error"]["data"].to_string().contains("are unavailable"), "{target}: {response}");
+    }
+}
+
+#[test]
+fn fork_evidence_has_the_heights_of_the_chain_and_outlives_the_superblock() {
+    let (workspace, mut held) = (Workspace::new(0), ChainBuilder::new(FIRST_HEIGHT, &[60, 30, 10]));
+    held.append_block(1000, Vec::new(), None);
+    let mut branch = held.clone();
+    branch.append_block(2000, vec![vec![1]], None);
+    held.append_block(2000, Vec::new(), None);
+    workspace.write_file("comet.toml", held.get_genesis_file().to_toml());
+    import_chain(&workspace, &held, 0);
+    held.append_block(3000, Vec::new(), None);
+    import_chain(&workspace, &held, 0);
+    import_chain(&workspace, &branch, 1);
+    let evidence = String::from_utf8(workspace.read_file("data/fork-evidence")).unwrap();
+    for text in ["at chain height #5001: held", "\nheld 5001 ", "\nreceived 5001 "] {
+        assert!(evidence.contains(text), "{evidence}");
+    }
+    for name in ["superblock", "superblock.1", "superblock.2"] {
+        std::fs::remove_file(workspace.get_path("data").join(name)).unwrap();
+    }
+    let mut command = workspace.create_command("clear-fork --genesis comet.toml --data-dir data");
+    assert!(run_expecting(&mut command, 0, "").starts_with(b"pinned block 5001:"));
+}
+
 /// The fork is from 1970, and a later handover has reordered the validators.
 #[test]
 fn old_fork_halts_a_node_only_if_its_signers_still_have_a_quorum() {

@@ -1,6 +1,7 @@
 //! `cistern cometbft feed` beside pins, limits and an unreliable source.
 
-use std::net::SocketAddr;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{SocketAddr, TcpListener};
 use std::sync::{Arc, Mutex};
 
 use rustix::process::Signal;
@@ -65,7 +66,7 @@ fn feed_continues_at_the_tip_of_a_node_behind_its_pin() {
 }
 
 #[test]
-fn feed_repeats_only_the_requests_that_failed() {
+fn export_and_feed_repeat_only_the_requests_that_failed() {
     let workspace = Workspace::new(0);
     let (chain, _) = start_chain(&workspace, 5020);
     let (targets, proxy) = start_proxy(&chain, |targets| {
@@ -73,7 +74,8 @@ fn feed_repeats_only_the_requests_that_failed() {
     });
     let node = start_node(&workspace, "--data-dir data");
     run_expecting(&mut create_feed_command(&workspace, proxy, &node, 5020), 0, "busy");
-    assert!(list_fetched_heights(&targets).len() <= 21 + targets.lock().unwrap().len() / 10);
+    run_expecting(&mut workspace.create_command(&format!("cometbft export --rpc {proxy}")), 0, "busy");
+    assert!(list_fetched_heights(&targets).len() <= 2 * 21 + targets.lock().unwrap().len() / 10);
 }
 
 #[test]
@@ -101,4 +103,61 @@ fn feed_requests_no_old_block_after_a_stale_status() {
     chain.lock().unwrap().extend_chain(5011);
     assert_eq!(feed.wait_for_exit(), Some(0));
     assert!(list_fetched_heights(&targets).into_iter().min() >= Some(5010));
+}
+
+/// A mock of the node's API, since a node prunes only within a network. It has lost height 5002, and pruned the rest.
+#[test]
+fn feed_returns_to_the_tip_after_a_repair() {
+    let workspace = Workspace::new(0);
+    let (chain, source) = start_chain(&workspace, 5020);
+    let node = start_node(&workspace, "--data-dir data");
+    run_expecting(&mut create_feed_command(&workspace, source, &node, 5020), 0, "");
+    let (status, listener) = (node.get_status(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let address = listener.local_addr().unwrap();
+    // The 413 ends the batch of the repair after 9 blocks.
+    let mut replies = [(200, 5002), (413, 0), (200, 5011), (200, 5021)].into_iter();
+    std::thread::spawn(move || {
+        for socket in listener.incoming().flatten() {
+            let mut reader = BufReader::new(&socket);
+            let lines = Vec::from_iter(
+                reader.by_ref().lines().map_while(Result::ok).take_while(|line| !line.is_empty()),
+            );
+            let length = lines.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+            reader.take(length.unwrap_or(0)).read_to_end(&mut Vec::new()).unwrap();
+            let (code, body) = match lines[0].split(' ').nth(1).unwrap() {
+                "/v1/status" => (200, status.clone()),
+                "/v1/blocks" => {
+                    replies.next().map(|(code, height)| (code, json!({ "next_height": height }))).unwrap()
+                }
+                _ => (404, json!({})),
+            };
+            write!(&socket, "HTTP/1.1 {code} OK\r\nConnection: close\r\n\r\n{body}").unwrap();
+        }
+    });
+    let (targets, proxy) = start_proxy(&chain, |_| None);
+    let arguments = format!("cometbft feed --rpc {proxy} --api {address} --until-height 5020");
+    run_expecting(&mut workspace.create_command(&arguments), 0, "");
+    let heights = list_fetched_heights(&targets);
+    assert_eq!((heights.len(), heights.last()), (1 + 19 + 9 + 1, Some(&5020)));
+}
+
+#[test]
+fn feed_does_not_confirm_a_height_that_the_source_prunes_meanwhile() {
+    let workspace = Workspace::new(0);
+    let (chain, source) = start_chain(&workspace, 5020);
+    let mut node = start_node(&workspace, "--data-dir data");
+    run_expecting(&mut create_feed_command(&workspace, source, &node, 5020), 0, "");
+    node.stop(Signal::TERM);
+    std::fs::remove_dir_all(workspace.get_path("data/raw")).unwrap();
+    let node = start_node(&workspace, "--data-dir data");
+    let (_, proxy) = start_proxy(&chain, |targets| match targets.last().unwrap().as_str() {
+        "/status" if targets.len() == 1 => {
+            Some(json!({ "result": { "sync_info": { "latest_block_height": "5004" } } }))
+        }
+        "/block?height=5005" | "/block?height=5010" => {
+            Some(json!({ "error": { "data": "height 5005 is not available, lowest height is 5015" } }))
+        }
+        _ => None,
+    });
+    run_expecting(&mut create_feed_command(&workspace, proxy, &node, 5010), 1, "the source has pruned");
 }

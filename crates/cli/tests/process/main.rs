@@ -20,6 +20,7 @@ mod init;
 mod limits;
 mod manuals;
 mod network;
+mod pins;
 mod readers;
 mod rebuild;
 mod resources;

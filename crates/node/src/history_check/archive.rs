@@ -43,9 +43,18 @@ pub fn check_archive(
 ) -> Result<ArchiveReport, CheckError> {
     let (node, runtime, pool) = (&config.node, create_runtime()?, BufferPool::new());
     node.validate()?;
-    if config.epochs.start > 0 {
-        runtime.block_on(sync_headers(config, config.epochs.start, false))?;
+    // The archive may end below the pin. If it does not, it needs no header of the peers.
+    let mut sync_error = None;
+    if config.epochs.start > 0 || node.genesis.get_declarations().pin.is_some() {
+        match runtime.block_on(sync_headers(config, config.epochs.start, false)) {
+            Err(error @ CheckError::MissingHeaders(_)) if config.epochs.start == 0 => {
+                sync_error = Some(error)
+            }
+            result => result?,
+        }
     }
+    let mut convert_error =
+        |error: ImportError| sync_error.take_if(|_| error.is_unlinked()).unwrap_or(error.into());
     let store = Arc::new(open_reader_directory(&node.data_directory, &node.genesis)?);
     let mut tracker = Tracker::load(config, true, &mut report_progress);
     let mut challenger = runtime.block_on(async { Challenger::new(node, &store) })?;
@@ -58,7 +67,7 @@ pub fn check_archive(
         let first_epoch = tracker.get_epochs().end;
         let mut runs = BTreeMap::<u64, BlockRun>::new();
         while tracker.get_epochs().end < config.epochs.end.min(first_epoch.saturating_add(batch_count)) {
-            let Some(run) = reader.next().transpose()? else {
+            let Some(run) = reader.next().transpose().map_err(&mut convert_error)? else {
                 has_ended = true;
                 break;
             };

@@ -95,7 +95,7 @@ async fn run_reader(
     result
 }
 
-/// Stores the headers of the epochs below `end_epoch`, or all up to a recent tip, and their manifests if `needs_manifests`.
+/// Stores the headers of the epochs below `end_epoch`, or all up to a recent tip, and those through the pin. Also stores their manifests if `needs_manifests`.
 pub(super) async fn sync_headers(
     config: &CheckConfig,
     end_epoch: u64,
@@ -123,7 +123,10 @@ async fn wait_for_headers(node: &NodeHandle, end_epoch: u64, timeout: Duration) 
     let (mut previous_status, mut progress_at) = (Status::default(), Instant::now());
     loop {
         let status = node.get_status().await?.protocol;
-        if status.sealed_epoch_count >= end_epoch || status.ready && !status.is_checking_tips {
+        // A store that is closed below its pin forgets that its headers link to it.
+        if status.sealed_epoch_count >= end_epoch && status.anchor_height.is_none()
+            || status.ready && !status.is_checking_tips
+        {
             return Ok(());
         } else if status.has_header_progress(&previous_status) {
             progress_at = Instant::now();

@@ -19,7 +19,7 @@ use super::input::{BodyReader, InputScanner, RecordLocation};
 use super::lookahead::Lookahead;
 use super::record_range::RecordRange;
 use super::restoration::{check_no_fork, describe_fork, describe_unlinked_record, restore_headers};
-use super::spooled_group::SpooledGroup;
+use super::spooled_group::SpooledGroups;
 use super::{ImportError, ImportInput, RecordFault, Spool, StopFlag, catch_damage};
 use crate::encoding::encode_bodies;
 use crate::fork::{Certifiers, Fork};
@@ -180,8 +180,9 @@ pub struct ArchiveReader<'a> {
     deferred_group: RecordGroup,
     /// The damaged heights whose records end the inputs without a certificate.
     unrestored_heights: Option<Range<u64>>,
-    /// The groups that were read ahead, each with the fault that follows it.
-    spooled_groups: VecDeque<(SpooledGroup, Result<(), ImportError>)>,
+    /// The groups that were read ahead, and the fault that follows the last.
+    spooled_groups: SpooledGroups,
+    spooled_fault: Option<ImportError>,
     /// The first uncertified record that differs from a stored header. It is an error unless a later input replaces it.
     mismatch: Option<(u64, ImportError)>,
     /// For the bodies of repeated blocks.
@@ -213,7 +214,8 @@ impl<'a> ArchiveReader<'a> {
             repeated_certificates: Default::default(),
             deferred_group: RecordGroup::default(),
             unrestored_heights: None,
-            spooled_groups: VecDeque::new(),
+            spooled_groups: SpooledGroups::default(),
+            spooled_fault: None,
             mismatch: None,
             pool: BufferPool::for_single_buffer(),
             stop_flag: StopFlag::default(),
@@ -275,9 +277,12 @@ impl<'a> ArchiveReader<'a> {
     /// Reads one group of records, and returns whether more may follow.
     fn read_group(&mut self) -> Result<bool, ImportError> {
         let (ledger, mut group) = (&*self.genesis.ledger, std::mem::take(&mut self.deferred_group));
-        let (next_group, scan_result) = match self.spooled_groups.pop_front() {
-            Some((spooled, result)) => {
-                (spooled.load_records(ledger, &self.pool).map_err(describe_spool_error)?, result)
+        let spooled_group =
+            self.spooled_groups.pop_group(ledger, &self.pool).map_err(describe_spool_error)?;
+        let (next_group, scan_result) = match spooled_group {
+            Some(_) if self.stop_flag.is_set() => return Err(ImportError::Interrupted),
+            Some(group) => {
+                (group, self.spooled_fault.take_if(|_| self.spooled_groups.is_empty()).map_or(Ok(()), Err))
             }
             None if self.has_input() => self.scan_group()?,
             None => {
@@ -386,13 +391,12 @@ impl<'a> ArchiveReader<'a> {
         let (mut is_linked, mut result) = (false, Ok(()));
         while !is_linked && result.is_ok() && self.has_input() {
             let (group, scan_result) = self.scan_group()?;
-            let spooled = SpooledGroup::new(ledger, &group, &mut self.spool).map_err(describe_spool_error)?;
-            self.spooled_groups.push_back((spooled, Ok(())));
+            self.spooled_groups.push_group(ledger, &group, &mut self.spool).map_err(describe_spool_error)?;
             result = lookahead.add_records(group.records).and(scan_result);
             is_linked = lookahead.check_link(ledger, self.store)?;
         }
-        if is_linked && let Some(last_group) = self.spooled_groups.back_mut() {
-            last_group.1 = result;
+        if is_linked {
+            self.spooled_fault = result.err();
             return Ok(());
         }
         let (prefix, location) = &self.deferred_group.records[0];

@@ -86,6 +86,31 @@ impl RecordLocation {
         Self { input: self.input.clone(), spooled_body: None, ..*self }
     }
 
+    /// Whether `next` directly follows in the input, and so does its spooled body.
+    pub(super) fn is_followed_by(&self, next: &Self) -> bool {
+        let are_bodies_adjacent = match (&self.spooled_body, &next.spooled_body) {
+            (None, None) => true,
+            (Some(body), Some(next_body)) => body.is_followed_by(next_body, self.body_length),
+            _ => false,
+        };
+        are_bodies_adjacent
+            && Arc::ptr_eq(&self.input, &next.input)
+            && self.offset + self.record_bytes == next.offset
+    }
+
+    /// Returns the location of the record with `prefix`, which [follows](Self::is_followed_by) this one.
+    pub(super) fn locate_next_record(&self, prefix: &RecordPrefix) -> Self {
+        let body_length = prefix.header.body_length;
+        let locate_body = |body: &SpooledBody| body.locate_later_body(self.body_length, body_length as usize);
+        Self {
+            input: self.input.clone(),
+            offset: self.offset + self.record_bytes,
+            record_bytes: prefix.byte_count as u64 + body_length,
+            body_length,
+            spooled_body: self.spooled_body.as_ref().and_then(locate_body),
+        }
+    }
+
     pub(super) fn describe_fault(&self, height: u64, cause: impl Into<RecordFault>) -> ImportError {
         let (input, cause) = (self.input.get_name(), Box::new(cause.into()));
         ImportError::Record { input, offset: self.offset, height: Some(height), cause }

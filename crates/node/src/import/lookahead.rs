@@ -24,7 +24,8 @@ impl Lookahead {
         if let Some(index) = self.chain.records.iter().rposition(is_checkpoint) {
             self.chain.records.drain(..index);
             let header = &self.chain.records[0].0.header;
-            self.checkpoints.push(BlockPin { height: header.height, id: header.id });
+            let checkpoint = BlockPin { height: header.height, id: header.id };
+            self.checkpoints.extend((self.checkpoints.last() != Some(&checkpoint)).then_some(checkpoint));
         }
         records.into_iter().try_for_each(|record| self.add_record(record))
     }

@@ -2,11 +2,13 @@
 
 use std::fs;
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 
-use cistern_ledger::{BlockPin, ChainParameters, Declarations, rotating};
+use cistern_ledger::{BlockPin, ChainParameters, CodingParameters, Declarations, rotating};
 use cistern_node::SubmitError;
 use cistern_node::internal::{
-    ImportConfig, ImportError, ImportInput, ImportSummary, check_not_halted, import_blocks, load_stored_state,
+    ImportConfig, ImportError, ImportInput, ImportSummary, StopFlag, check_not_halted, import_blocks,
+    import_blocks_until, load_stored_state,
 };
 use cistern_protocol::{JobError, Refusal, Request};
 use cistern_store::{Store, StoreError};
@@ -148,4 +150,43 @@ fn directory_that_ends_below_a_new_pin_serves_only_once_it_links() {
         assert_eq!(harness.next_height, if is_linked { 513 } else { 0 });
         assert_eq!(harness.fatal_errors.iter().any(|cause| cause.contains("pinned block 805:")), !is_linked);
     }
+}
+
+#[test]
+fn import_that_has_read_ahead_to_the_pin_stops_at_a_signal() {
+    let coding = CodingParameters { epoch_bytes: 1 << 20, ..Default::default() };
+    let mut parameters = ChainParameters { coding, max_block_bytes: 256, ..Default::default() };
+    let create_builder =
+        |parameters: &_| rotating::ChainBuilder::new(parameters, 300.try_into().unwrap()).unwrap();
+    let mut builder = create_builder(&parameters);
+    let records = Vec::from_iter(
+        (0..12_289).map(|height| builder.append_block(height * 5000, vec![0; 256].into(), false)),
+    );
+    parameters.declarations.pin = Some(BlockPin { height: 12_288, id: records[12_288].header.id });
+    let chain =
+        Chain { records, genesis: create_builder(&parameters).get_genesis().clone(), epochs: Vec::new() };
+    let (directory, archive, stop_flag) =
+        (TempDir::new().unwrap(), tempfile::NamedTempFile::new().unwrap(), StopFlag::default());
+    fs::write(&archive, chain.encode_stream(0..12_289)).unwrap();
+    let config = ImportConfig {
+        genesis: chain.genesis.clone(),
+        data_directory: directory.path().into(),
+        slice_id: None,
+        inputs: vec![ImportInput::Path(archive.path().into())],
+        memory_limit_bytes: 0,
+    };
+    let result =
+        import_blocks_until(config, stop_flag.clone(), |_| stop_flag.0.store(true, Ordering::SeqCst));
+    assert!(matches!(result, Err(ImportError::Interrupted)), "{result:?}");
+    assert_eq!(Store::open_read_only(&directory, &chain.genesis).unwrap().get_next_height(), 4097);
+}
+
+#[test]
+fn headers_of_an_abandoned_branch_lower_the_anchor_below_the_fork() {
+    let pin = BlockPin { height: PIN_HEIGHT, id: generate_chain(u64::MAX, None).records[805].header.id };
+    let [chain, fork] = [u64::MAX, 800].map(|fork_height| generate_chain(fork_height, Some(pin)));
+    let mut harness = Harness::new(&chain.genesis);
+    offer_headers(&mut harness, &chain, 800..810).unwrap();
+    offer_headers(&mut harness, &fork, 513..810).unwrap_err();
+    assert_eq!(harness.inventory.anchor_height, Some(512));
 }

@@ -13,6 +13,10 @@ use rangemap::RangeSet;
 use super::{Store, insert_range};
 use crate::error::{Result, StoreError};
 
+/// A response that ends between two checkpoints links only up to an anchor. An anchor for every handover would take memory
+/// in proportion to their number, so they follow this many bytes of headers, a small part of what a response can hold.
+const MIN_ANCHOR_DISTANCE_BYTES: usize = 64 << 10;
+
 /// What this process has proven by hash links. Never locked during I/O.
 #[derive(Default)]
 pub(super) struct HashLinks {
@@ -108,7 +112,7 @@ impl Store {
     }
 
     /// Compares `headers`, each the parent of the next, with the known blocks, and returns the height below which they may
-    /// be appended. The checkpoints and handovers below that height become anchors, and so does the parent of `headers`.
+    /// be appended. The checkpoints and some handovers below that height become anchors, and so does the parent of `headers`.
     ///
     /// Fails with [`StoreError::HeaderConflict`] if they are on another branch, and with [`StoreError::PinConflict`] if
     /// they prove that a pin and the held chain are on different ones.
@@ -144,9 +148,14 @@ impl Store {
                 },
             });
         }
+        let mut distance_bytes = 0;
         let ends_batches = |header: &&Header| {
-            header.height.is_multiple_of(CHECKPOINT_INTERVAL)
-                || self.genesis.ledger.get_handover(header).is_some()
+            distance_bytes += header.compact.len();
+            let is_anchor = header.height.is_multiple_of(CHECKPOINT_INTERVAL)
+                || distance_bytes >= MIN_ANCHOR_DISTANCE_BYTES
+                    && self.genesis.ledger.get_handover(header).is_some();
+            distance_bytes = if is_anchor { 0 } else { distance_bytes };
+            is_anchor
         };
         let heights = headers
             .iter()

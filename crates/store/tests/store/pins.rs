@@ -5,8 +5,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use cistern_ledger::rotating::ChainBuilder;
 use cistern_ledger::{
-    BlockPin, Certificate, Declarations, Header, ProofError, Record, encode_pin_link_start,
-    encode_proof_prefix, verify_proof, verify_proof_chunks, write_record,
+    BlockPin, Certificate, CertificateSchedule, ChainParameters, Declarations, Header, ProofError, Record,
+    encode_pin_link_start, encode_proof_prefix, verify_proof, verify_proof_chunks, write_record,
 };
 use cistern_store::{Store, StoreError};
 
@@ -196,17 +196,36 @@ fn handover_of_another_branch_proves_no_block_above_the_pin() {
 }
 
 #[test]
-fn proof_of_the_former_tip_succeeds_while_blocks_arrive() {
-    let (mut chain, file_system) = (generate_chain(u64::MAX, None), MemoryFileSystem::default());
-    chain.records[150..160].iter_mut().for_each(|record| record.certificate = None);
-    let store = chain.open_store(&file_system);
+fn proof_of_the_former_tip_succeeds_while_a_handover_arrives() {
+    let (mut chain, mut parameters) = (generate_chain(u64::MAX, None), build_parameters(1 << 20, 4));
+    parameters.declarations.certificates = CertificateSchedule::from_interval(256).ok();
+    chain.genesis = ChainBuilder::new(&parameters, 100.try_into().unwrap()).unwrap().get_genesis().clone();
+    chain.records[150..199].iter_mut().for_each(|record| record.certificate = None);
+    let store = chain.open_store(&MemoryFileSystem::default());
     store.append_headers(&chain.verify_headers(0..150)).unwrap();
     let mut last_entry = None;
     let result = store.visit_proof_headers(149, &mut |header, certificate| {
         if last_entry.replace((header.height, certificate.is_some())).is_none() {
-            store.append_headers(&chain.verify_headers(150..161)).unwrap();
+            store.append_headers(&chain.verify_headers(150..200)).unwrap();
         }
     });
     result.unwrap();
-    assert!(matches!(last_entry, Some((149 | 160, true))), "{last_entry:?}");
+    assert_eq!(last_entry, Some((199, true)));
+}
+
+#[test]
+fn anchors_below_a_pin_grow_with_the_bytes_of_the_headers_and_not_with_their_handovers() {
+    for (validator_count, expected_count) in [(4, 5), (100, 50)] {
+        let mut parameters = ChainParameters { validator_count, ..Default::default() };
+        let mut builder = ChainBuilder::new(&parameters, 1.try_into().unwrap()).unwrap();
+        let append_block = |height| builder.append_block(height * 5000, Bytes::new(), true).header;
+        let headers = Vec::from_iter((0..BLOCK_COUNT).map(append_block));
+        parameters.declarations.pin = Some(BlockPin { height: 999, id: headers[999].id });
+        let builder = ChainBuilder::new(&parameters, 1.try_into().unwrap()).unwrap();
+        let store =
+            Chain::from_records(builder.get_genesis(), Vec::new()).open_store(&MemoryFileSystem::default());
+        store.link_headers(&headers).unwrap();
+        let anchor_count = store.read_known_blocks(0..BLOCK_COUNT).unwrap().len();
+        assert!(anchor_count.abs_diff(expected_count) <= expected_count / 10, "{anchor_count}");
+    }
 }

@@ -89,6 +89,16 @@ impl TestChain {
         stream
     }
 
+    /// Returns a chain of the same length whose bodies differ from `fork_height` on.
+    pub fn create_fork(&self, fork_height: u64) -> Self {
+        let mut builder = ChainBuilder::new(&self.parameters).unwrap();
+        let records = Vec::from_iter(self.records.iter().map(|Record { header, certificate, body }| {
+            let body = if header.height < fork_height { body.clone() } else { vec![0; BODY_BYTES].into() };
+            builder.append_block(header.timestamp_ms, body, certificate.is_some())
+        }));
+        Self { parameters: self.parameters.clone(), builder, records }
+    }
+
     /// Returns uncertified blocks of `heights` on a branch that forks from this chain at their start.
     pub fn encode_abandoned_records(&self, heights: Range<u64>) -> Vec<u8> {
         let (mut builder, mut stream) = (ChainBuilder::new(&self.parameters).unwrap(), Vec::new());
@@ -160,6 +170,12 @@ impl Workspace {
 
     pub fn write_genesis(&self, name: &str, chain: &TestChain) {
         self.write_file(name, chain.builder.get_genesis_text());
+    }
+
+    /// Writes the genesis file with a pin of `height` as `pinned.toml`.
+    pub fn write_pinned_genesis(&self, height: u64) {
+        let (id, text) = (self.chain.get_header(height).id, self.chain.builder.get_genesis_text());
+        self.write_file("pinned.toml", format!("pin = \"{height}:{id}\"\n{text}"));
     }
 
     /// Prepares `cistern` in this directory with `arguments`, which are split at spaces.
