@@ -113,11 +113,21 @@ fn archive_check_takes_a_range_continues_after_a_stall_and_resumes() {
     wait_until(|| read_record().ends_with(&expected_suffix).then_some(()));
     process.kill().unwrap();
     process.wait().unwrap();
+    let record = read_record();
 
     restart_last_holder(&mut nodes, &|| move_slice("1.slice", "data2/slices/0000000001.slice"));
     let text =
         run_command(&workspace, &resumable, 0, "resuming a check that has proven the epochs {0..1, 2..3}");
     assert!(text.starts_with("saved: heights 0 to 767 (3 sealed epochs)"), "{text}");
+
+    // Release 0.3.0, which counted forged copies, wrote the same record without the version.
+    std::fs::write(workspace.get_path("check/unfinished-check"), &record[usize::from(record[0] > 1)..])
+        .unwrap();
+    let output = create_command(&resumable).current_dir(workspace.get_path("")).output().unwrap();
+    assert!(
+        output.status.success() && !String::from_utf8_lossy(&output.stderr).contains("resuming"),
+        "{output:?}"
+    );
 }
 
 #[test]

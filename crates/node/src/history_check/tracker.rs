@@ -15,6 +15,8 @@ use crate::clock::read_clocks;
 
 /// A [`CheckRecord`] in postcard, in the directory of the headers.
 const RECORD_FILE_NAME: &str = "unfinished-check";
+/// The first byte of a record. Those of release 0.3.0, whose proofs counted forged copies, start with 0 or 1.
+const RECORD_VERSION: u8 = 2;
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 /// Older proofs say too little about today's holders, of which 5% leave each day.
 const MAX_RECORD_AGE_MS: u64 = 86_400_000;
@@ -26,6 +28,7 @@ const MAX_STALL_COUNT: u32 = 2;
 /// What a proof was checked against, by which rule and for which range. Only a check of the same kind resumes a record.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct CheckKind {
+    version: u8,
     has_archive: bool,
     epochs: (u64, u64),
     min_saved_slices: u32,
@@ -63,6 +66,7 @@ impl<'a> Tracker<'a> {
         report_progress: &'a mut dyn FnMut(CheckProgress),
     ) -> Self {
         let kind = CheckKind {
+            version: RECORD_VERSION,
             has_archive,
             epochs: (config.epochs.start, config.epochs.end),
             min_saved_slices: config.node.genesis.coding.min_saved_slices,

@@ -68,6 +68,7 @@ impl Protocol {
         let uncertified_height =
             local.certificates.first_missing_height.filter(|_| self.node.config.enforces_schedule());
         let saved_epoch_count = count_prefix(&inventory.saved_epochs)
+            .min(self.coverage.find_first_epoch_at_risk(&self.node).unwrap_or(u64::MAX))
             .min(uncertified_height.map_or(u64::MAX, |height| local.find_epoch(height)));
         Status {
             ready: not_ready_reason.is_none(),

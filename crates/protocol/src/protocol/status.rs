@@ -40,7 +40,7 @@ pub struct Status {
     /// The end of the gapless prefix that the node holds raw or as its slice.
     pub held_height: Option<u64>,
     /// The end of the gapless prefix of epochs that the node has found to be saved. It ends before an epoch that lacks
-    /// a scheduled certificate.
+    /// a scheduled certificate, or that a later audit has found at risk.
     pub saved_height: Option<u64>,
     /// The first block that the node needs and its peers cannot supply.
     pub unavailable_height: Option<u64>,

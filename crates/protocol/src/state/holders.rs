@@ -213,7 +213,7 @@ pub(crate) fn record_holders(
 }
 
 /// Takes the verified droplets of a complete rebuild of `epoch` as evidence. A rebuild can take hours, so only
-/// senders that are still connected count.
+/// senders that are still connected, and still announce their slice of it, count.
 pub(crate) fn record_rebuild(
     node: &mut NodeState,
     peering: &Peering,
@@ -232,7 +232,8 @@ pub(crate) fn record_rebuild(
             .filter(|peer| {
                 is_dialable(peering, peer) && is_permanent(peering, peer) && !peer.may_have_key_copy(epoch)
             })?;
-        (peer.announcement.slice == droplet.slice).then(|| (peer.info.key, describe_claim(peering, peer)))
+        (peer.announcement.slice == droplet.slice && peer.has_slice(epoch))
+            .then(|| (peer.info.key, describe_claim(peering, peer)))
     });
     let holders = list_holders(node, peering, fetcher, epoch, &verified.collect());
     record_holders(node, actions, epoch, &holders);

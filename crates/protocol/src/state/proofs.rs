@@ -9,8 +9,8 @@ use crate::saved_rule::SavedProof;
 
 /// Holders leave, so an older proof deletes nothing. Neither does the stored mark of a saved epoch.
 const PROOF_LIFETIME: Duration = Duration::from_secs(60);
-/// For how long a proof or an audit lets a leaving node omit an epoch from its handover.
-const DRAIN_EVIDENCE_LIFETIME: Duration = Duration::from_mins(10);
+/// For how long a proof or an audit lets a leaving node omit an epoch from its handover, or a joiner discard a slice.
+const EVIDENCE_LIFETIME: Duration = Duration::from_mins(10);
 
 /// What the proofs and audits that began after a drain have found.
 #[derive(Debug, Default)]
@@ -28,6 +28,11 @@ pub(crate) struct Proofs {
     /// The epochs that enough holders announce which passed an audit of any epoch. They are no proof, and only keep
     /// the node from fetching those epochs raw.
     pub(crate) estimated_epochs: RangeSet<u64>,
+    /// Those that the latest audit has estimated, and when that expires.
+    latest_estimate: (RangeSet<u64>, Duration),
+    /// The epochs whose own audit has passed only by counting copies under manifest keys. They get no mark, and no
+    /// further early audit.
+    pub(crate) key_confirmed_epochs: RangeSet<u64>,
     /// The epochs for which the latest audit met too few claims, or for which audits persistently verify too few.
     pub(crate) unsaved_epochs: RangeSet<u64>,
     /// The epochs that the manifest keys have stopped calling archived since the node's start, as they do once those are saved.
@@ -52,6 +57,7 @@ impl Proofs {
 
     /// Takes the `saved_epochs` that an audit has estimated. They replace all earlier results, and renew their proofs.
     pub(crate) fn record_audit(&mut self, now: Duration, saved_epochs: &RangeSet<u64>) {
+        self.latest_estimate = (saved_epochs.clone(), now + EVIDENCE_LIFETIME);
         if let Some(evidence) = &mut self.drain_evidence {
             evidence.proven_epochs = &evidence.proven_epochs & saved_epochs;
             evidence.saved_times = saved_epochs.iter().map(|epochs| (epochs.clone(), now)).collect();
@@ -71,13 +77,18 @@ impl Proofs {
     /// Returns the proven ones of the epochs that were recently found saved during the drain, and all of those.
     pub(crate) fn list_drain_evidence(&self, now: Duration) -> (RangeSet<u64>, RangeSet<u64>) {
         let Some(evidence) = &self.drain_evidence else { return Default::default() };
-        let recent = evidence.saved_times.iter().filter(|&(_, &time)| now < time + DRAIN_EVIDENCE_LIFETIME);
+        let recent = evidence.saved_times.iter().filter(|&(_, &time)| now < time + EVIDENCE_LIFETIME);
         let saved_epochs = RangeSet::from_iter(recent.map(|(epochs, _)| epochs.clone()));
         (&evidence.proven_epochs & &saved_epochs, saved_epochs)
     }
 
     pub(crate) fn get(&self, now: Duration, epoch: u64) -> Option<SavedProof> {
         self.proofs.get(&epoch).filter(|(_, expires_at)| now < *expires_at).map(|&(proof, _)| proof)
+    }
+
+    /// The epochs that the latest audit has estimated to be saved, unless that has expired.
+    pub(crate) fn get_recent_estimate(&self, now: Duration) -> Option<&RangeSet<u64>> {
+        (now < self.latest_estimate.1).then_some(&self.latest_estimate.0)
     }
 
     pub(crate) fn remove(&mut self, epoch: u64) {

@@ -78,6 +78,8 @@ struct Candidate {
     key: PeerKey,
     /// Whether it was known to be a node, and no `rebuild` of release 0.1.0, when it became a candidate.
     is_permanent: bool,
+    /// Whether only manifest keys vouch for its other droplets.
+    is_copy: bool,
     holder: Holder,
     /// How it counts if it passes.
     live: LiveHolder,
@@ -310,6 +312,7 @@ impl Audit {
                 connection,
                 key: peer.info.key,
                 is_permanent: is_permanent(peering, peer),
+                is_copy: peer.may_have_key_copy(self.epoch),
                 holder,
                 live,
                 state,
@@ -496,16 +499,21 @@ impl Audit {
     }
 
     /// The epochs that are saved by the holders which a challenge would count too. An audit can last hours, in which
-    /// samples accumulate from a network that never has enough holders at one time.
+    /// samples accumulate from a network that never has enough holders at one time. One true droplet shows little of a
+    /// slice that was copied under manifest keys, so such holders count only if `trusts_keys`.
     pub(super) fn list_saved_epochs(
         &self,
         node: &NodeState,
         peering: &Peering,
         fetcher: &Fetcher,
+        trusts_keys: bool,
     ) -> RangeSet<u64> {
         let is_recent = |seen_at| node.get_time() <= seen_at + MAX_CHALLENGE_DURATION;
         let (tallies, _) = self.count_holders(node, peering, fetcher, |candidate| {
-            match (candidate.seen_at.is_some_and(is_recent), candidate.is_permanent) {
+            match (
+                candidate.seen_at.is_some_and(is_recent),
+                candidate.is_permanent && (trusts_keys || !candidate.is_copy),
+            ) {
                 (true, true) => Response::Verified,
                 (true, false) => Response::Claimed,
                 (false, _) => Response::Unconfirmed,

@@ -40,6 +40,7 @@ use crate::history::reads::Reads;
 use crate::history::rebuild::Rebuild;
 use crate::history::streams::Streams;
 use crate::peers::{Peering, TourProgress, VisitNeeds};
+use crate::ranges::subtract_ranges;
 use crate::saved_rule::{Tally, Verdict};
 use crate::state::fetcher::Fetcher;
 use crate::state::holders::is_limited_by_subnet_cap;
@@ -477,6 +478,7 @@ impl Coverage {
     }
 
     /// Marks only the epoch of `audit`. Its samples show nothing about the other saved epochs, which are estimates.
+    /// The mark sets `saved_height`, by which a ledger deletes blocks, so it must not rest on manifest keys.
     fn record_saved_epochs(
         &mut self,
         node: &mut NodeState,
@@ -485,12 +487,16 @@ impl Coverage {
         actions: &mut Actions,
         audit: &Audit,
     ) {
-        let saved_epochs = audit.list_saved_epochs(node, peering, fetcher);
+        let saved_epochs = audit.list_saved_epochs(node, peering, fetcher, true);
         if saved_epochs.contains(&audit.epoch)
             && iter_unconfirmed_epochs(node).any(|epochs| epochs.contains(&audit.epoch))
         {
             self.schedule.record_confirmation(node, fetcher, audit);
-            actions.run_job(Job::MarkSaved(audit.epoch..audit.epoch + 1));
+            let epochs = audit.epoch..audit.epoch + 1;
+            match audit.list_saved_epochs(node, peering, fetcher, false).contains(&audit.epoch) {
+                true => actions.run_job(Job::MarkSaved(epochs)),
+                false => node.proofs.key_confirmed_epochs.insert(epochs),
+            }
         }
         node.proofs.record_audit(node.now.monotonic, &saved_epochs);
         self.repairer.once_estimated_epochs.extend(saved_epochs.iter().cloned());
@@ -521,6 +527,24 @@ impl Coverage {
         };
         let alarm = format!("epoch {epoch} has {count}, {comparison}");
         Some(if self.is_limited_by_subnet_cap { format!("{alarm}; {SUBNET_CAP_CAUSE}") } else { alarm })
+    }
+
+    /// The first epoch for which the alarm shows too few holders, whenever it was found saved. A holder that has failed
+    /// the audit of one epoch may still have the others.
+    pub(crate) fn find_first_epoch_at_risk(&self, node: &NodeState) -> Option<u64> {
+        let (tallies, kind) =
+            self.alarm.as_ref().filter(|_| self.get_verdict(node) == CoverageVerdict::AtRisk)?;
+        let summary =
+            self.result.as_ref().filter(|_| *kind == AuditKind::Sampling).map(|result| &result.summary);
+        let (coding, failed_count) =
+            (&node.config.coding, summary.map_or(0, |summary| summary.failed_holder_count));
+        let mut epochs = select_epochs(tallies, |tally| {
+            tally.claimed_count + failed_count < tally.get_required_count(coding)
+        });
+        let is_unsaved =
+            |epoch: &u64| tallies.get(epoch).is_some_and(|tally| tally.get_verdict(coding) != Verdict::Saved);
+        epochs.extend(summary.map(|summary| summary.epoch).filter(is_unsaved).map(|epoch| epoch..epoch + 1));
+        subtract_ranges(&epochs, node.local.get_complete_raw_epochs()).first().map(|epochs| epochs.start)
     }
 
     /// Applies the rule for "saved" to the least covered epoch, as `cistern verify` does to each.

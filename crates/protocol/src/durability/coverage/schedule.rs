@@ -15,6 +15,7 @@ use rangemap::RangeSet;
 
 use super::audit::Audit;
 use crate::peers::Peering;
+use crate::ranges::subtract_ranges;
 use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
@@ -213,8 +214,10 @@ impl AuditSchedule {
 /// Whole raw epochs are left to the challenge.
 pub(super) fn iter_unconfirmed_epochs(node: &NodeState) -> impl Iterator<Item = Range<u64>> {
     let (local, inventory) = (&node.local, node.local.get_inventory());
-    let unsaved: RangeSet<u64> =
-        inventory.slice_epochs.iter().flat_map(|epochs| inventory.saved_epochs.gaps(epochs)).collect();
+    let unsaved = subtract_ranges(
+        &inventory.slice_epochs,
+        &(&inventory.saved_epochs | &node.proofs.key_confirmed_epochs),
+    );
     unsaved.into_iter().flat_map(|epochs| local.get_complete_raw_epochs().gaps(&epochs).collect::<Vec<_>>())
 }
 

@@ -410,9 +410,10 @@ impl SliceJoin {
     }
 }
 
-/// Those of `epochs` that no challenge or audit of this node has found saved. Neither counts the node itself.
+/// Those of `epochs` that no recent audit has found saved, without counting the node itself. A join takes days, in which
+/// a network can shrink, so no earlier mark counts.
 fn find_unsaved_epochs(node: &NodeState, epochs: &RangeSet<u64>) -> RangeSet<u64> {
-    subtract_ranges(epochs, &(&node.local.get_inventory().saved_epochs | &node.proofs.estimated_epochs))
+    subtract_ranges(epochs, node.proofs.get_recent_estimate(node.get_time()).unwrap_or(&RangeSet::new()))
 }
 
 /// Those of `epochs` that only an archive may have. The node waits for it, since a rebuild could not succeed.

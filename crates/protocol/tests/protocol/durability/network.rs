@@ -69,6 +69,8 @@ pub struct Network {
     pub check_delay: Duration,
     /// When each check of samples with droplet hashes started.
     pub hashing_times: Vec<Duration>,
+    /// The changes of the slice id that the node has requested. None ends.
+    pub slice_choices: Vec<SliceChoice>,
     /// The time between two polls of the node.
     pub step: Duration,
     pub events: Vec<Event>,
@@ -92,7 +94,7 @@ pub struct Network {
     records: Vec<PeerRecord>,
     config: Config,
     /// The chain at the start, and the address book that was saved last.
-    stored: StoredState,
+    pub stored: StoredState,
     epoch_count: u64,
     pub elapsed: Duration,
     delayed_events: Vec<(Duration, Event)>,
@@ -147,6 +149,7 @@ impl Network {
             answers_pings: false,
             check_delay: Duration::ZERO,
             hashing_times: Vec::new(),
+            slice_choices: Vec::new(),
             step: STEP,
             events: Vec::new(),
             last_window: None,
@@ -426,6 +429,10 @@ impl Network {
                     DrainJob::Check(request, payload) => DrainResult::Checked(request, payload[0] == 0),
                 });
                 Outcome::Drain(DrainOutcome { source, result })
+            }
+            Job::Manifest(ManifestJob::SetSlice(choice)) => {
+                self.slice_choices.push(choice);
+                return None;
             }
             Job::MarkSaved(epochs) => {
                 self.inventory.saved_epochs.insert(epochs);

@@ -1,6 +1,6 @@
-//! Which epochs audits mark as saved.
+//! Which epochs audits mark as saved, and what those marks permit.
 
-use cistern_protocol::Inventory;
+use cistern_protocol::{Inventory, SliceChoice};
 
 use super::network::Behavior::*;
 use super::network::*;
@@ -37,5 +37,54 @@ fn early_audits_confirm_a_short_history_and_only_estimate_a_long_one() {
         assert_eq!(audit_count, expected_audit_count);
         assert!(network.inventory.raw_heights.is_empty() && network.pruned_epochs.is_empty());
         assert_eq!(network.inventory.saved_epochs.into_iter().flatten().count() as u64, audit_count);
+    }
+}
+
+#[test]
+fn an_audit_marks_no_epoch_that_only_copies_save_and_is_not_repeated() {
+    for (encoder_count, expected_height) in [(4, None), (6, Some(BLOCKS_PER_EPOCH - 1))] {
+        let mut network = create_importer(1);
+        network.add_holders(0..encoder_count, Honest).add_copiers(encoder_count..10, ForgedCopy);
+        let status = network.run_for(600).get_status();
+        assert_eq!((status.saved_height, status.coverage.audit_count), (expected_height, 1));
+    }
+}
+
+#[test]
+fn saved_height_ends_before_an_epoch_that_an_audit_finds_at_risk() {
+    let mut network = create_importer(3);
+    network.inventory.saved_epochs = create_set(0..3);
+    network.publish_inventory();
+    network.add_holders(0..10, Honest).edit_announcements(|announcement| {
+        if announcement.slice >= 3 {
+            announcement.slice_epochs.remove(1..2);
+        }
+    });
+    assert_eq!(network.run_for(1).get_status().saved_height, Some(3 * BLOCKS_PER_EPOCH - 1));
+    network.protocol.request_audit(Some(0));
+    assert_eq!(network.run_for(120).get_status().saved_height, Some(BLOCKS_PER_EPOCH - 1));
+    network.add_holders(10..20, Honest).protocol.request_audit(Some(1));
+    assert_eq!(network.run_for(120).get_status().saved_height, Some(3 * BLOCKS_PER_EPOCH - 1));
+}
+
+#[test]
+fn provisional_slices_are_discarded_only_if_a_recent_audit_finds_their_epochs_saved() {
+    for (holder_count, is_discard_expected) in [(4, false), (10, true)] {
+        let inventory = Inventory {
+            slice_epochs: create_set(0..1),
+            saved_epochs: create_set(0..1),
+            manifest_epochs: create_set(0..8),
+            ..Inventory::default()
+        };
+        let mut network = Network::new(8, inventory);
+        (network.stored.slice, network.stored.slice_draw_count, network.answers_pings) =
+            (Some(0), Some(1), true);
+        network.restart_node().add_holders(1..holder_count + 1, Honest).run_for(200);
+        let is_redraw =
+            |choice: &SliceChoice| matches!(choice, SliceChoice { slice: 1.., draw_count: Some(2) });
+        assert_eq!(
+            Vec::from_iter(network.slice_choices.iter().map(is_redraw)),
+            vec![true; is_discard_expected.into()]
+        );
     }
 }

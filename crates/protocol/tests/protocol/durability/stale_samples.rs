@@ -133,3 +133,26 @@ fn audit_counts_no_holder_that_was_banned_after_its_sample() {
         assert_eq!(network.inventory.saved_epochs.is_empty(), is_banned);
     }
 }
+
+#[test]
+fn droplets_of_a_rebuild_do_not_count_once_their_sender_has_withdrawn_the_epoch() {
+    for (announced_epochs, expected_epochs) in [(0..1, &[0][..]), (0..0, &[])] {
+        let mut network =
+            Network::with_config(1, create_inventory(0..1), |config| config.coding.min_saved_slices = 1);
+        let sender = network.add_peer(0, Honest, None, true, false);
+        // Only the sender can be dialed. It has too few droplets, so the rebuild waits for others.
+        (1..3).for_each(|slice| {
+            _ = network.add_peer(slice, Late(Duration::from_millis(800)), None, false, false)
+        });
+        let is_sample = |request: &Request| matches!(request, Request::Droplet { droplet, .. } if droplet.slice == 0 && droplet.slot > 0);
+        assert!(
+            (0..50).any(|_| network.run_steps(Duration::from_millis(100)).requests.iter().any(is_sample))
+        );
+        network.run_steps(Duration::from_millis(300));
+        let announcement =
+            Box::new(Announcement { slice_epochs: create_set(announced_epochs), ..Announcement::default() });
+        let message = Message::Control(Control::Announce(announcement));
+        network.events.push(Event::Received { connection: sender, message });
+        assert_eq!(network.run_for(20).pruned_epochs, expected_epochs);
+    }
+}

@@ -215,9 +215,8 @@ fn find_redraw(is_saved: bool) -> Option<SliceChoice> {
 }
 
 #[test]
-fn provisional_slices_are_discarded_only_if_their_epochs_are_saved() {
-    assert_eq!(find_redraw(false), None);
-    assert!(matches!(find_redraw(true), Some(SliceChoice { slice: 1.., draw_count: Some(2) })));
+fn provisional_slices_are_not_discarded_without_an_audit() {
+    assert_eq!((find_redraw(false), find_redraw(true)), (None, None));
 }
 
 #[test]
