@@ -10,8 +10,8 @@
 //! A frame from an earlier process may belong to another branch of a fork, if it has outlived its header. So the first
 //! read verifies it against the stored header, and one beyond the headers is not held until it has been verified.
 //!
-//! Crash behavior: a crash loses only bodies written since the last sync. Markers and removals are not
-//! synced: a lost marker costs a scan, and a pruned log that reappears is pruned again.
+//! Crash behavior: a crash loses only bodies written since the last sync. New markers and removed logs are
+//! not synced: a lost marker costs a scan, and a pruned log that reappears is pruned again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -204,6 +204,8 @@ impl RawStore {
         let _guard = self.removal_lock.write();
         self.unmarked_epochs.lock().remove(&epoch);
         self.directory.remove_file(&FileId::new(FileKind::RawMarker, epoch))?;
+        // A marker that outlives its log reports a loss.
+        self.directory.sync_subdirectory(FileKind::RawMarker)?;
         // The heights leave the held set first, so that concurrent reads do not report damage.
         let heights = self.headers.get_epoch_heights(epoch);
         self.required_heights.lock().remove(heights.clone());
@@ -248,6 +250,17 @@ impl RawStore {
         self.hold_verified_bodies(epoch, &log)?;
         result?;
         self.reclaim_dead_bytes(epoch, scan)
+    }
+
+    /// Schedules a salvage of the damaged logs for each append of the lost headers below `header_count`.
+    pub fn schedule_salvage(&self, header_count: u64) {
+        for id in self.directory.faults.list_files().into_iter().filter(|id| id.kind == FileKind::RawLog) {
+            if header_count > self.headers.get_next_height() && self.headers.get_epoch(id.index).is_err() {
+                let mut epochs = self.unverified_epochs.lock();
+                let end_height = epochs.entry(id.index).or_default();
+                *end_height = header_count.max(*end_height);
+            }
+        }
     }
 
     /// Holds the bodies that have outlived their headers, and that match the headers appended since.

@@ -104,6 +104,8 @@ pub(super) struct Scan {
     pub frames: Vec<FrameLocation>,
     /// Whether the scan ended at a media error, or a listed file is missing.
     pub is_interrupted: bool,
+    /// Whether the scan ended at an invalid frame that is not known to be the last of the file.
+    has_bytes_after_damage: bool,
     /// Whether `file` is open only for reading.
     pub is_read_only: bool,
 }
@@ -130,10 +132,12 @@ impl Scan {
         self.is_interrupted || self.synced_length > self.get_end_offset()
     }
 
-    /// Like [`has_lost_frames`](Self::has_lost_frames), and also if the synced length is invalid: damage to the first
-    /// sector cannot be told from a crash before the first sync.
+    /// Like [`has_lost_frames`](Self::has_lost_frames), and also if the synced length is invalid or may be stale:
+    /// damage cannot be told from a crash then. Only an invalid last frame hides no other.
     pub fn may_hide_frames(&self) -> bool {
-        self.has_lost_frames() || self.synced_length == 0 && self.file_length > self.get_end_offset()
+        self.has_lost_frames()
+            || self.has_bytes_after_damage
+            || self.synced_length == 0 && self.file_length > self.get_end_offset()
     }
 
     /// A file system that an error has made read-only still supplies its frames.
@@ -162,7 +166,10 @@ impl Scan {
         directory.record_length(id, Some(self.file_length));
         let preamble = directory.get_preamble(id);
         while self.get_end_offset() < self.file_length {
+            self.has_bytes_after_damage =
+                self.get_end_offset() + (FRAME_HEADER_BYTES as u64) < self.file_length;
             let location = FrameLocation::read_header(&file, &preamble, self.get_end_offset())?;
+            self.has_bytes_after_damage = location.get_end_offset() < self.file_length;
             if location.get_end_offset() > self.file_length {
                 break;
             }

@@ -138,10 +138,7 @@ impl Store {
         for kind in [FileKind::Slice, FileKind::HeaderTip, FileKind::Superblock] {
             self.directory.sync_subdirectory(kind)?;
         }
-        self.raw.remove_epoch(epoch)?;
-        // This writes the marks that had to wait for free space. The next sync repeats a write that fails.
-        _ = self.superblock.repair_copies();
-        Ok(())
+        self.discard_epoch(epoch)
     }
 
     /// Removes the raw bodies of the sealed `epoch` although no slice replaces them. The caller must know that nobody
@@ -149,8 +146,14 @@ impl Store {
     pub fn discard_epoch(&self, epoch: u64) -> Result<()> {
         self.directory.check_writable()?;
         let heights = self.headers.get_epoch(epoch)?.get_heights();
-        self.superblock.update(|superblock| superblock.required.raw_heights.remove(heights.clone()))?;
-        self.raw.remove_epoch(epoch)
+        // A concurrent sync would require the heights again, which it has collected before the removal.
+        let _guard = self.sync_lock.lock();
+        self.superblock
+            .update_or_defer(|superblock| superblock.required.raw_heights.remove(heights.clone()))?;
+        self.raw.remove_epoch(epoch)?;
+        // This writes the updates that had to wait for free space. The next sync repeats a write that fails.
+        _ = self.superblock.repair_copies();
+        Ok(())
     }
 
     /// Checks the files of the stored headers among `heights`, and returns the first damage.

@@ -147,11 +147,12 @@ impl Store {
 
     /// Passes the requirements of the superblock to the stores of bodies and certificates, which add to them.
     pub(super) fn load_requirements(&self) -> Result<()> {
-        let Superblock { required, suspect_epochs, verified_intervals, .. } =
+        let Superblock { required, suspect_epochs, verified_intervals, required_header_count, .. } =
             self.inspect_superblock(Superblock::clone);
         // A saved epoch may have been pruned since the last sync.
         self.raw.require_heights(&self.remove_saved_heights(required.raw_heights));
         self.raw.verify_logs(&suspect_epochs)?;
+        self.raw.schedule_salvage(required_header_count);
 
         let files = &self.headers.certificates;
         files.load_verified_intervals(&verified_intervals);

@@ -56,7 +56,7 @@ use crate::options::{AccessMode, StoreOptions};
 use crate::ownership;
 use crate::raw::RawStore;
 use crate::slices::{SliceStore, read_slice_ids};
-use crate::superblock::{Copies, SliceStatus, Superblock, SuperblockStore};
+use crate::superblock::{Copies, SliceStatus, SuperblockStore};
 
 const MAX_OPEN_SLICES: usize = 32;
 /// Each repair file holds a fraction of the droplets of a slice, and gets as few of the requests.
@@ -108,6 +108,7 @@ pub struct Store {
     /// The height and the error of the last [`sync_header`](Self::sync_header) that failed.
     failed_sync: Mutex<Option<(u64, String)>>,
     refused_write: Mutex<Option<RefusedWrite>>,
+    /// Serializes syncs and the removals of raw epochs.
     sync_lock: Mutex<()>,
     _directory_lock: Option<Box<dyn Any + Send + Sync>>,
 }
@@ -396,15 +397,10 @@ impl Store {
         let is_whole = self
             .get_epoch(epoch)
             .is_some_and(|summary| self.get_raw_heights().gaps(&summary.get_heights()).next().is_none());
-        let add_marks = |superblock: &mut Superblock| {
+        self.superblock.update_or_defer(|superblock| {
             superblock.verified_epochs.extend(is_whole.then_some(epoch..epoch + 1));
             superblock.saved_epochs.insert(epoch..epoch + 1);
-        };
-        match self.superblock.update(add_marks) {
-            Err(error) if error.is_disk_full() => self.superblock.update_in_memory(add_marks),
-            result => result?,
-        }
-        Ok(())
+        })
     }
 
     /// Removes the non-empty range `epochs` from the saved epochs, durably.

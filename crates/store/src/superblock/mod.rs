@@ -160,6 +160,15 @@ impl SuperblockStore {
         Ok(())
     }
 
+    /// Like [`update`](Self::update), but changes only the memory if the disk is full.
+    pub fn update_or_defer(&self, update: impl Fn(&mut Superblock)) -> Result<()> {
+        match self.update(&update) {
+            Err(error) if error.is_disk_full() => self.update_in_memory(update),
+            result => result?,
+        }
+        Ok(())
+    }
+
     /// Makes a change visible at once. The next update or repair makes it durable.
     pub fn update_in_memory(&self, update: impl FnOnce(&mut Superblock)) {
         let (mut writer, mut current) = (self.writer.lock(), self.current.write());

@@ -1,7 +1,7 @@
 //! Calls from several threads.
 
-use std::sync::Barrier;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Barrier};
 use std::thread;
 use std::time::Duration;
 
@@ -128,5 +128,35 @@ fn certificates_that_wait_for_a_sync_share_one_write_and_each_is_durable() {
             assert!(has_changed, "height {height}, operation {failing_offset}");
             assert_eq!(chain.open_store(&copy).read_certificates(height..height + 1).unwrap(), certificates);
         }
+    }
+}
+
+#[test]
+fn epoch_that_is_removed_during_a_sync_is_not_required_after_a_kill() {
+    let chain = Chain::new(6, 2);
+    for is_pruned in [false, true] {
+        let file_system = MemoryFileSystem::default();
+        let store = chain.open_with_headers(&file_system);
+        store.write_slice(0, &chain.encode_slice(0)).unwrap();
+        store.mark_epochs_saved(0..u64::from(is_pruned)).unwrap();
+        chain.write_bodies(&store, 0..4);
+        // The first open of the sync follows its collection of the required heights.
+        let (barrier, is_first_open) = (Arc::new(Barrier::new(2)), AtomicBool::new(true));
+        let hook_barrier = barrier.clone();
+        let pause_sync = move |_| {
+            if is_first_open.swap(false, Ordering::SeqCst) {
+                hook_barrier.wait();
+                thread::sleep(Duration::from_millis(200));
+            }
+        };
+        assert!(file_system.on_operation.set(Box::new(pause_sync)).is_ok());
+        thread::scope(|scope| {
+            scope.spawn(|| store.sync().unwrap());
+            barrier.wait();
+            if is_pruned { store.prune_epoch(0) } else { store.discard_epoch(0) }.unwrap();
+        });
+        store.unmark_epochs_saved(0..1).unwrap();
+        let reopened = chain.open_store(&file_system.copy_after_kill());
+        assert_eq!(Vec::from_iter(reopened.get_required_raw_heights().into_iter().flatten()), [2, 3]);
     }
 }

@@ -1,5 +1,7 @@
 //! The disk use of a raw log after damage.
 
+use std::ops::Range;
+
 use cistern_code::BufferPool;
 use cistern_store::format::FRAME_HEADER_BYTES;
 use cistern_store::{Store, StoreError};
@@ -107,4 +109,32 @@ fn damaged_payload_is_deallocated_only_once_its_replacement_is_durable() {
     assert!(is_deallocated());
     let report = chain.open_store(&file_system.copy_after_kill()).check_integrity().unwrap();
     assert_eq!((report.body_count, report.damage), (BODY_COUNT, vec![]));
+}
+
+/// The disk has dropped the write of the synced length, so the confirmed frames look like those of a crash.
+#[test]
+fn intact_bodies_after_damage_survive_a_stale_synced_length() {
+    for (damage_offset, has_stale_tip) in [(0, false), (FRAME_HEADER_BYTES, false), (0, true)] {
+        let (chain, file_system) = (Chain::new(12, 20), MemoryFileSystem::default());
+        let write_blocks = |heights: Range<u64>| {
+            let store = chain.open_store(&file_system);
+            store.append_headers(&chain.verify_headers(heights.clone())).unwrap();
+            chain.write_bodies(&store, heights);
+        };
+        write_blocks(0..2);
+        let stale_files = file_system.list_files();
+        write_blocks(2..BODY_COUNT);
+        file_system.edit_file(RAW_LOG, |data| {
+            data[..FILE_HEADER_BYTES].copy_from_slice(&stale_files[RAW_LOG][..FILE_HEADER_BYTES]);
+            data[get_frame_offset(4) + damage_offset] ^= 1;
+        });
+        if has_stale_tip {
+            file_system.edit_file("headers/tip", |data| data.clone_from(&stale_files["headers/tip"]));
+        }
+        drop(chain.open_store(&file_system));
+        let store = chain.open_with_headers(&file_system);
+        store.recover_files().unwrap();
+        assert_eq!(Vec::from_iter(store.get_raw_heights()), [0..4, 5..BODY_COUNT], "{has_stale_tip}");
+        chain.assert_bodies_match(&store);
+    }
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use cistern_store::{Store, StoreError};
 
-use crate::chain::{ROOT, build_options};
+use crate::chain::{Chain, ROOT, build_options};
 use crate::memory_file_system::{Faults, MemoryFileSystem};
 use crate::workload::{Promises, Workload};
 
@@ -132,4 +132,30 @@ fn data_lost_by_a_failed_sync_is_reported_and_can_be_written_again() {
         workload.assert_completion(&store, &file_system, &promises);
     }
     assert!(damage_count > 0);
+}
+
+/// A repeated submission removes the saved mark of a pruned epoch.
+#[test]
+fn removed_epoch_is_not_lost_after_a_power_loss() {
+    let chain = Chain::new(6, 2);
+    for is_pruned in [false, true] {
+        let file_system = MemoryFileSystem::default();
+        let store = chain.open_with_headers(&file_system);
+        chain.write_bodies(&store, 0..2);
+        store.sync().unwrap();
+        // The first sync of this log makes the marker of epoch 0 durable.
+        chain.write_bodies(&store, 2..4);
+        store.sync().unwrap();
+        if is_pruned {
+            store.write_slice(0, &chain.encode_slice(0)).unwrap();
+            store.mark_epoch_for_pruning(0).and_then(|()| store.prune_epoch(0)).unwrap();
+            store.unmark_epochs_saved(0..1).unwrap();
+        } else {
+            store.discard_epoch(0).unwrap();
+        }
+        for seed in 0..32 {
+            let reopened = chain.open_store(&file_system.copy_after_power_loss(0.5, seed));
+            assert!(reopened.get_lost_raw_heights().is_empty(), "is_pruned {is_pruned}, seed {seed}");
+        }
+    }
 }
