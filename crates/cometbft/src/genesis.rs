@@ -86,21 +86,61 @@ pub struct GenesisOptions {
     pub first_height: Option<u64>,
     /// Default: the median of the newest 1,000 blocks, and at most twice the mean of the fastest 20.
     pub block_interval_ms: Option<u64>,
-    /// Default: 21 MiB, or the chain's initial limit if that is more.
+    /// Default: 21 MiB, or the chain's highest limit at 100 heights across history if that is more.
     pub max_block_bytes: Option<u32>,
-    /// Default: 300, or twice the initial count if that is more.
+    /// Default: 300, or twice the highest count at those heights if that is more.
     pub max_validator_count: Option<u16>,
     /// The height to pin. Default: none.
     pub pin_height: Option<u64>,
 }
 
+fn parse_max_bytes(result: &serde_json::Value) -> serde_json::Result<u32> {
+    let max_bytes: i64 = parse_number(result, "/consensus_params/block/max_bytes")?;
+    Ok(max_bytes.try_into().unwrap_or(UNLIMITED_BLOCK_BYTES))
+}
+
 impl RpcClient {
+    /// Returns the validators that sign the block at `height`.
+    pub fn fetch_genesis_validators(&self, height: u64) -> Result<Vec<GenesisValidator>, SourceError> {
+        let describe_validator = |(validator, proposer_priority): (Validator, i64)| GenesisValidator {
+            public_key: validator.public_key,
+            voting_power: validator.power,
+            proposer_priority,
+        };
+        Ok(Vec::from_iter(self.fetch_priorities(height)?.into_iter().map(describe_validator)))
+    }
+
+    /// Returns the highest value of `method` at heights that are spread evenly from `first_height` to the tip, both
+    /// included. A source may have pruned its state, so a failure only causes a warning that names `flag`.
+    fn sample_maximum(
+        &self,
+        first_height: u64,
+        (method, flag): (&str, &str),
+        parse: impl Fn(serde_json::Value) -> serde_json::Result<u32>,
+    ) -> Result<u32, SourceError> {
+        let last_height = self.fetch_latest_height()?;
+        let stride = last_height.saturating_sub(first_height).div_ceil(SIZE_SAMPLE_COUNT).max(1);
+        let (mut maximum, mut last_error) = (0, None);
+        for height in (first_height..last_height).step_by(stride as usize).chain([last_height]) {
+            match self.call(&format!("/{method}?height={height}"), &parse) {
+                Ok(value) => maximum = maximum.max(value),
+                Err(error) => last_error = Some(error),
+            }
+        }
+        if let Some(error) = last_error {
+            tracing::warn!(
+                "the default of {flag} may be too low for the chain's history: {}",
+                error.to_string().escape_debug()
+            );
+        }
+        Ok(maximum)
+    }
+
     /// Returns `initial_height` and the initial `block.max_bytes`.
     pub fn fetch_initial_values(&self) -> Result<(u64, u32), SourceError> {
         let result = self.call("/genesis", |result| {
-            let max_bytes: i64 = parse_number(&result, "/genesis/consensus_params/block/max_bytes")?;
             let first_height: u64 = parse_number(&result, "/genesis/initial_height")?;
-            Ok((first_height.max(1), max_bytes.try_into().unwrap_or(UNLIMITED_BLOCK_BYTES)))
+            Ok((first_height.max(1), parse_max_bytes(&result["genesis"])?))
         });
         result.map_err(|error| {
             SourceError::Unavailable(format!("{error}; with --first-height, /genesis is not needed"))
@@ -155,13 +195,20 @@ impl GenesisFile {
         let (first_height, max_block_bytes) =
             options.first_height.map_or_else(|| client.fetch_initial_values(), |height| Ok((height, 0)))?;
         // The application may have replaced the validators of `/genesis`.
-        let describe_validator = |(validator, proposer_priority): (Validator, i64)| GenesisValidator {
-            public_key: validator.public_key,
-            voting_power: validator.power,
-            proposer_priority,
+        let validators = client.fetch_genesis_validators(first_height)?;
+        let select_block_bytes = || {
+            let parse = |result| parse_max_bytes(&result);
+            let sampled_bytes =
+                client.sample_maximum(first_height, ("consensus_params", "--max-block-bytes"), parse)?;
+            Ok(sampled_bytes.max(max_block_bytes).max(DEFAULT_MAX_BLOCK_BYTES))
         };
-        let validators =
-            Vec::from_iter(client.fetch_priorities(first_height)?.into_iter().map(describe_validator));
+        let select_validator_count = || {
+            let parse = |result| parse_number(&result, "/total");
+            let count =
+                client.sample_maximum(first_height, ("validators", "--max-validator-count"), parse)?;
+            let limit = u16::try_from(2 * validators.len().max(count as usize)).unwrap_or(u16::MAX);
+            Ok(limit.max(DEFAULT_MAX_VALIDATOR_COUNT))
+        };
         let fetch_pin = |height| {
             let id = hash_block_id(&client.fetch_commit(height)?.1.block_id.unwrap_or_default());
             Ok(BlockPin { height, id }.to_string())
@@ -173,9 +220,8 @@ impl GenesisFile {
             block_interval_ms: options
                 .block_interval_ms
                 .map_or_else(|| client.measure_interval_ms(first_height), Ok)?,
-            max_block_bytes: options.max_block_bytes.unwrap_or(max_block_bytes.max(DEFAULT_MAX_BLOCK_BYTES)),
-            max_validator_count: (options.max_validator_count)
-                .unwrap_or(DEFAULT_MAX_VALIDATOR_COUNT.max(2 * validators.len() as u16)),
+            max_block_bytes: options.max_block_bytes.map_or_else(select_block_bytes, Ok)?,
+            max_validator_count: options.max_validator_count.map_or_else(select_validator_count, Ok)?,
             pin: options.pin_height.map(fetch_pin).transpose()?,
             trusting_period_s: None,
             coding: CodingParameters::default(),

@@ -62,6 +62,9 @@ impl MockChain {
             "/genesis" => {
                 json!({ "genesis": { "initial_height": "5000", "consensus_params": { "block": { "max_bytes": "2000000" } } } })
             }
+            "/consensus_params" => {
+                json!({ "consensus_params": { "block": { "max_bytes": if height == 5015 { "30000000" } else { "2000000" } } } })
+            }
             "/status" => {
                 json!({ "sync_info": { "latest_block_height": (self.builder.get_next_height() - 1).to_string() } })
             }
@@ -75,8 +78,11 @@ impl MockChain {
             }
             _ => {
                 let set = self.builder.fetch_validators(height)?;
-                let page =
-                    set.get_validators().chunks(100).nth(get_number("page=").unwrap() as usize - 1).unwrap();
+                let page = set
+                    .get_validators()
+                    .chunks(100)
+                    .nth(get_number("page=").unwrap_or(1) as usize - 1)
+                    .unwrap();
                 let validators = Vec::from_iter(page.iter().map(|validator| {
                     let key = json!({ "type": "tendermint/PubKeyEd25519", "value": BASE64_STANDARD.encode(validator.public_key) });
                     json!({ "pub_key": key, "voting_power": validator.power.to_string(), "proposer_priority": "0" })
@@ -137,15 +143,18 @@ pub(crate) fn create_feed_command(
     ))
 }
 
+pub(crate) fn find_rpc_address(node: &RunningNode) -> String {
+    wait_until(|| Some(node.read_log().split_once("cometbft_rpc=")?.1.split_once('\n')?.0.to_owned()))
+}
+
 /// Sends `target` to the RPC of `node`, with `body` as a POST.
-fn call_rpc(node: &RunningNode, target: &str, body: Option<Value>) -> Value {
-    let address =
-        wait_until(|| Some(node.read_log().split_once("cometbft_rpc=")?.1.split_once('\n')?.0.to_owned()));
+pub(crate) fn call_rpc(node: &RunningNode, target: &str, body: Option<Value>) -> Value {
+    let address = find_rpc_address(node);
     let agent =
         ureq::Agent::from(ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build());
     let url = format!("http://{address}{target}");
     let response = body.map_or_else(|| agent.get(&url).call(), |body| agent.post(&url).send_json(body));
-    response.unwrap().body_mut().read_json().unwrap()
+    response.unwrap().body_mut().with_config().limit(u64::MAX).read_json().unwrap()
 }
 
 /// Feeds one node, and returns a second one that has its blocks.
@@ -362,6 +371,22 @@ fn genesis_has_the_fewest_symbols_that_fit_the_cap() {
             text.contains(&format!("symbol_count = {symbol_count}\nslice_count = {symbol_count}\n")),
             "{size}: {text}"
         );
+    }
+}
+
+#[test]
+fn genesis_covers_the_limits_and_the_validators_of_all_history() {
+    let workspace = Workspace::new(0);
+    let (chain, source) = start_chain(&workspace, 5020);
+    let mut builder = ChainBuilder::new(FIRST_HEIGHT, &[10; 4]);
+    for index in 0..20 {
+        builder.append_block(index * 1000, Vec::new(), (index == 1).then_some(&[10; 160]));
+    }
+    chain.lock().unwrap().builder = builder;
+    let arguments = format!("cometbft genesis --rpc {source} --first-height 5000 --mean-block-bytes 50KB");
+    let text = String::from_utf8(run_expecting(&mut workspace.create_command(&arguments), 0, "")).unwrap();
+    for line in ["max_block_bytes = 30000000", "max_validator_count = 320", "symbol_count = 1792"] {
+        assert!(text.contains(line), "{text}");
     }
 }
 

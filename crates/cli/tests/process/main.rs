@@ -7,6 +7,7 @@ mod certificate_schedule;
 mod certificates;
 mod cometbft;
 mod cometbft_feed;
+mod cometbft_rpc;
 mod compatibility;
 mod completions;
 mod config;

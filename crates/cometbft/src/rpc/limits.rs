@@ -1,10 +1,10 @@
-//! The bounds on the rate of calls, and on the memory of their responses.
+//! The bounds on the rate of calls, and on the memory of their conversions.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 use std::time::Duration;
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::{Instant, sleep_until};
 
 use super::RpcError;
 
@@ -12,15 +12,14 @@ use super::RpcError;
 const BURST_TIME: Duration = Duration::from_secs(1);
 /// A call that would wait longer for its turn is refused.
 const MAX_DELAY: Duration = Duration::from_secs(2);
-/// The bodies that are being read, converted or sent. Each takes up to four times its size.
-const MAX_BODY_BYTES: u32 = 16 << 20;
-const MEMORY_TIMEOUT: Duration = Duration::from_secs(10);
+/// A JSON value of a commit or of evidence takes several times their size.
+const MAX_CONVERSION_COUNT: usize = 4;
 
 pub(super) struct Limits {
     call_interval: Duration,
     /// When the calls so far have been paid for.
     idle_at: Mutex<Instant>,
-    body_bytes: Arc<Semaphore>,
+    conversions: Semaphore,
 }
 
 impl Limits {
@@ -28,7 +27,7 @@ impl Limits {
         Self {
             call_interval: Duration::from_secs(1) / calls_per_s.get(),
             idle_at: Mutex::new(Instant::now()),
-            body_bytes: Arc::new(Semaphore::new(MAX_BODY_BYTES as usize)),
+            conversions: Semaphore::new(MAX_CONVERSION_COUNT),
         }
     }
 
@@ -52,13 +51,9 @@ impl Limits {
         Ok(())
     }
 
-    /// A larger body than the bound waits until it is the only one.
-    pub(super) async fn reserve_body(&self, byte_count: u64) -> Result<OwnedSemaphorePermit, RpcError> {
-        let permit = self.body_bytes.clone().acquire_many_owned(byte_count.min(MAX_BODY_BYTES.into()) as u32);
-        let permit = timeout(MEMORY_TIMEOUT, permit)
-            .await
-            .map_err(|_| RpcError::Overloaded("other responses fill the memory"))?;
-        Ok(permit.expect("the semaphore is never closed"))
+    /// Its holder waits for neither a client nor a peer.
+    pub(super) async fn admit_conversion(&self) -> SemaphorePermit<'_> {
+        self.conversions.acquire().await.expect("the semaphore is never closed")
     }
 }
 

@@ -2,19 +2,22 @@
 
 use std::sync::Arc;
 
-use cistern_ledger::{Header, RecordParser};
+use axum::BoxError;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use cistern_ledger::Header;
 use cistern_node::{HeaderChain, NodeHandle};
-use futures_util::TryStreamExt;
 use prost::Message;
 use serde_json::{Value, json};
-use tokio::sync::{Mutex, OwnedSemaphorePermit};
+use tokio::sync::Mutex;
 
+use super::block_reader::BlockReader;
 use super::limits::Limits;
 use super::priorities::PriorityCache;
+use super::writer::{PIECE_BYTES, ResponseWriter};
 use super::{Parameters, RpcError};
 use crate::certificate::decode_certificate;
 use crate::header::decode_header;
-use crate::json::{encode_block, encode_validator, encode_value};
+use crate::json::{encode_validator, encode_value};
 use crate::ledger::CometLedger;
 use crate::proto::{self, Block, Commit};
 use crate::transition::Validators;
@@ -32,8 +35,12 @@ pub(super) struct Methods {
     pub(super) priorities: Arc<Mutex<PriorityCache>>,
 }
 
-/// The memory that a response holds until it is sent.
-pub(super) type Reservation = Option<OwnedSemaphorePermit>;
+/// The result of a call.
+pub(super) enum Reply {
+    Value(Value),
+    /// A block that the node has loaded. Its text is written as the client reads it.
+    Block(Box<(Header, BlockReader)>),
+}
 
 async fn run_blocking<T: Send + 'static>(
     task: impl FnOnce() -> Result<T, RpcError> + Send + 'static,
@@ -42,16 +49,14 @@ async fn run_blocking<T: Send + 'static>(
 }
 
 impl Methods {
-    /// Returns the result as JSON text.
-    pub(super) async fn call_method(
-        &self,
-        method: &str,
-        parameters: &Parameters,
-        reservation: &mut Reservation,
-    ) -> Result<String, RpcError> {
+    pub(super) async fn call_method(&self, method: &str, parameters: &Parameters) -> Result<Reply, RpcError> {
         self.limits.admit_call().await?;
         let result = match method {
-            "block" => return self.get_block(self.select_height(parameters, 0)?, reservation).await,
+            "block" => {
+                let header = self.read_header(self.select_height(parameters, 0)?).await?;
+                let reader = self.open_block(header.height).await?;
+                return Ok(Reply::Block(Box::new((header, reader))));
+            }
             "header" => {
                 json!({ "header": encode_value(&self.complete_header(&self.read_header(self.select_height(parameters, 0)?).await?).await?)? })
             }
@@ -61,7 +66,7 @@ impl Methods {
             "status" => self.get_status().await?,
             _ => return Err(RpcError::UnknownMethod),
         };
-        Ok(result.to_string())
+        Ok(Reply::Value(result))
     }
 
     /// Returns the parameter `height`, or else the highest one, which is `extra_count` above the tip.
@@ -107,31 +112,55 @@ impl Methods {
         Ok(proto_header)
     }
 
-    /// Reads the body from the disk or from peers.
-    async fn read_block(&self, header: &Header) -> Result<Block, RpcError> {
-        let mut parser = RecordParser::new(self.ledger.clone());
-        let mut stream = self.node.open_stream(header.height, Some(header.height), false).await?;
-        while let Some(piece) = stream.try_next().await? {
-            parser.push_bytes(&piece);
-        }
-        let record = parser.pop_record()?.expect("a stream without an error is complete");
-        run_blocking(move || Ok(Block::decode(record.body)?)).await
+    /// Reads the body from the disk or from peers, within the node's budgets for reads.
+    async fn open_block(&self, height: u64) -> Result<BlockReader, RpcError> {
+        Ok(BlockReader::open(&*self.ledger, self.node.open_stream(height, Some(height), false).await?)
+            .await?)
     }
 
-    async fn get_block(&self, height: u64, reservation: &mut Reservation) -> Result<String, RpcError> {
-        let header = self.read_header(height).await?;
-        let permit = self.limits.reserve_body(header.body_length).await?;
-        let block = self.read_block(&header).await?;
-        match reservation {
-            Some(reservation) => reservation.merge(permit),
-            None => *reservation = Some(permit),
+    /// Writes the result of `block`, whose transactions precede the other fields.
+    pub(super) async fn write_block(
+        &self,
+        header: &Header,
+        mut reader: BlockReader,
+        writer: &mut ResponseWriter,
+    ) -> Result<(), BoxError> {
+        writer.text += &format!(
+            r#"{{"block_id":{},"block":{{"data":{{"txs":["#,
+            encode_value(&decode_header(header).1)?
+        );
+        let mut separator = "\"";
+        while let Some(byte_count) = reader.find_transaction().await? {
+            writer.text += std::mem::replace(&mut separator, ",\"");
+            for offset in (0..byte_count).step_by(PIECE_BYTES) {
+                let bytes = reader.take_bytes(PIECE_BYTES.min(byte_count - offset)).await?;
+                BASE64_STANDARD.encode_string(bytes, &mut writer.text);
+                writer.send_full_piece().await?;
+            }
+            writer.text.push('"');
+            writer.send_full_piece().await?;
         }
-        run_blocking(move || {
-            let mut result = json!({ "block_id": encode_value(&decode_header(&header).1)? });
-            result["block"] = encode_block(block)?;
-            Ok(result.to_string())
-        })
-        .await
+        let _permit = self.limits.admit_conversion().await;
+        let encode_other_fields = move || {
+            let block = encode_value(&Block::decode(&reader.other_fields[..])?)?;
+            let fields =
+                ["header", "evidence", "last_commit"].map(|name| format!(r#""{name}":{}"#, block[name]));
+            Ok::<_, BoxError>(fields.join(","))
+        };
+        writer.text += &format!("]}},{}}}}}", tokio::task::spawn_blocking(encode_other_fields).await??);
+        Ok(())
+    }
+
+    async fn read_last_commit(&self, height: u64) -> Result<Commit, RpcError> {
+        let mut reader = self.open_block(height).await?;
+        while let Some(byte_count) = reader.find_transaction().await? {
+            for offset in (0..byte_count).step_by(PIECE_BYTES) {
+                reader.take_bytes(PIECE_BYTES.min(byte_count - offset)).await?;
+            }
+        }
+        let _permit = self.limits.admit_conversion().await;
+        run_blocking(move || Ok(Block::decode(&reader.other_fields[..])?.last_commit.unwrap_or_default()))
+            .await
     }
 
     async fn get_commit(&self, height: u64) -> Result<Value, RpcError> {
@@ -141,11 +170,7 @@ impl Methods {
         let is_canonical = tip_commit.is_none();
         let commit = match tip_commit {
             Some(commit) => commit,
-            None => {
-                let child = self.read_header(height + 1).await?;
-                let _permit = self.limits.reserve_body(child.body_length).await?;
-                self.read_block(&child).await?.last_commit.unwrap_or_default()
-            }
+            None => self.read_last_commit(height + 1).await?,
         };
         let signed_header =
             json!({ "header": encode_value(&proto_header)?, "commit": encode_value(&commit)? });
@@ -202,7 +227,8 @@ impl Methods {
         let node_info = json!({
             "protocol_version": { "p2p": "0", "block": version.block.to_string(), "app": version.app.to_string() },
             "id": hex::encode(identity.compute_address()),
-            "listen_addr": "",
+            // The node has no CometBFT listener, and CosmJS refuses an empty address.
+            "listen_addr": "tcp://0.0.0.0:0",
             "network": self.ledger.network,
             "version": COMETBFT_VERSION,
             "channels": "",

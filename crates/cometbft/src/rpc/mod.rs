@@ -1,19 +1,22 @@
 //! A read-only CometBFT RPC on a Cistern node, as `GET /METHOD?NAME=VALUE` and as JSON-RPC.
 
+mod block_reader;
 mod limits;
 mod methods;
 mod priorities;
+mod writer;
 
 use std::convert::Infallible;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 
-use axum::Router;
+use axum::body::Body;
 use axum::extract::{DefaultBodyLimit, Path, Query, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
+use axum::{BoxError, Router};
 use bytes::Bytes;
 use cistern_node::NodeHandle;
 use serde::Deserialize;
@@ -21,8 +24,9 @@ use serde_json::{Map, Value, json};
 use tokio::net::TcpListener;
 
 use self::limits::Limits;
-use self::methods::{Methods, Reservation};
+use self::methods::{Methods, Reply};
 use self::priorities::PriorityCache;
+use self::writer::ResponseWriter;
 use crate::genesis::{GenesisError, GenesisFile};
 
 /// The default rate limit.
@@ -88,18 +92,6 @@ struct Call {
     params: Parameters,
 }
 
-/// The text of a response, which keeps its memory reserved until the client has read it.
-struct ResponseBody {
-    text: String,
-    _reservation: Reservation,
-}
-
-impl AsRef<[u8]> for ResponseBody {
-    fn as_ref(&self) -> &[u8] {
-        self.text.as_bytes()
-    }
-}
-
 /// Serves the RPC until the future is dropped. `node` must run the chain of `file`. All clients share `calls_per_s`.
 pub async fn serve_rpc(
     listener: TcpListener,
@@ -119,21 +111,18 @@ pub async fn serve_rpc(
 }
 
 /// Returns the text of the response, and its HTTP status for a URI request.
-fn encode_response(methods: &Methods, id: &Value, result: Result<String, RpcError>) -> (StatusCode, String) {
+fn encode_error(methods: &Methods, id: &Value, error: RpcError) -> (StatusCode, String) {
     const INTERNAL: (StatusCode, i32, &str) = (StatusCode::INTERNAL_SERVER_ERROR, -32603, "Internal error");
-    let ((status_code, code, message), data) = match result {
-        Ok(result) => return (StatusCode::OK, format!(r#"{{"jsonrpc":"2.0","id":{id},"result":{result}}}"#)),
-        Err(RpcError::Malformed(data)) => {
-            ((StatusCode::BAD_REQUEST, -32700, "Parse error. Invalid JSON"), data)
-        }
-        Err(RpcError::UnknownMethod) => (
+    let ((status_code, code, message), data) = match error {
+        RpcError::Malformed(data) => ((StatusCode::BAD_REQUEST, -32700, "Parse error. Invalid JSON"), data),
+        RpcError::UnknownMethod => (
             (StatusCode::NOT_FOUND, -32601, "Method not found"),
             "this node has only block, header, commit, validators and status".to_owned(),
         ),
-        Err(RpcError::InvalidParameter(data)) => ((StatusCode::BAD_REQUEST, -32602, "Invalid params"), data),
-        Err(RpcError::Refused(data)) => (INTERNAL, data),
-        Err(RpcError::Failed(data)) => (INTERNAL, methods.node.get_height_offset().convert_text(&data)),
-        Err(RpcError::Overloaded(data)) => {
+        RpcError::InvalidParameter(data) => ((StatusCode::BAD_REQUEST, -32602, "Invalid params"), data),
+        RpcError::Refused(data) => (INTERNAL, data),
+        RpcError::Failed(data) => (INTERNAL, methods.node.get_height_offset().convert_text(&data)),
+        RpcError::Overloaded(data) => {
             ((StatusCode::TOO_MANY_REQUESTS, -32000, "Server error"), data.to_owned())
         }
     };
@@ -144,9 +133,24 @@ fn encode_response(methods: &Methods, id: &Value, result: Result<String, RpcErro
     )
 }
 
-fn build_response((status_code, text): (StatusCode, String), reservation: Reservation) -> Response {
-    let body = Bytes::from_owner(ResponseBody { text, _reservation: reservation });
-    (status_code, [(CONTENT_TYPE, "application/json")], body).into_response()
+fn build_response((status_code, body): (StatusCode, impl Into<Body>)) -> Response {
+    (status_code, [(CONTENT_TYPE, "application/json")], body.into()).into_response()
+}
+
+/// An error aborts the response, whose start may have been sent.
+async fn write_reply(
+    methods: &Methods,
+    id: &Value,
+    reply: Reply,
+    writer: &mut ResponseWriter,
+) -> Result<(), BoxError> {
+    writer.text += &format!(r#"{{"jsonrpc":"2.0","id":{id},"result":"#);
+    match reply {
+        Reply::Value(result) => writer.text += &result.to_string(),
+        Reply::Block(block) => methods.write_block(&block.0, block.1, writer).await?,
+    }
+    writer.text.push('}');
+    Ok(())
 }
 
 async fn handle_uri_request(
@@ -154,9 +158,16 @@ async fn handle_uri_request(
     Path(method): Path<String>,
     Query(parameters): Query<Map<String, Value>>,
 ) -> Response {
-    let mut reservation = None;
-    let result = methods.call_method(&method, &Parameters::Named(parameters), &mut reservation).await;
-    build_response(encode_response(&methods, &json!(-1), result), reservation)
+    match methods.call_method(&method, &Parameters::Named(parameters)).await {
+        Ok(reply) => {
+            let has_blocks = matches!(reply, Reply::Block(_));
+            let write = async move |mut writer| {
+                write_reply(&methods, &json!(-1), reply, &mut writer).await.map(|()| writer)
+            };
+            build_response((StatusCode::OK, ResponseWriter::create_body(has_blocks, write).await))
+        }
+        Err(error) => build_response(encode_error(&methods, &json!(-1), error)),
+    }
 }
 
 /// Returns the calls of a request, and whether they are a batch.
@@ -177,17 +188,22 @@ async fn handle_json_request(State(methods): State<Arc<Methods>>, body: Bytes) -
     let (calls, is_batch) = match parse_calls(&body) {
         Ok(request) => request,
         Err(cause) => {
-            return build_response(
-                encode_response(&methods, &Value::Null, Err(RpcError::Malformed(cause))),
-                None,
-            );
+            return build_response(encode_error(&methods, &Value::Null, RpcError::Malformed(cause)));
         }
     };
-    let (mut texts, mut reservation) = (Vec::new(), None);
-    for Call { id, method, params } in calls {
-        let result = methods.call_method(&method, &params, &mut reservation).await;
-        texts.push(encode_response(&methods, &id, result).1);
-    }
-    let text = if is_batch { format!("[{}]", texts.join(",")) } else { texts.remove(0) };
-    build_response((StatusCode::OK, text), reservation)
+    let has_blocks = calls.iter().any(|call| call.method == "block");
+    let write = async move |mut writer: ResponseWriter| {
+        let mut separator = if is_batch { "[" } else { "" };
+        for Call { id, method, params } in calls {
+            writer.send_full_piece().await?;
+            writer.text += std::mem::replace(&mut separator, ",");
+            match methods.call_method(&method, &params).await {
+                Ok(reply) => write_reply(&methods, &id, reply, &mut writer).await?,
+                Err(error) => writer.text += &encode_error(&methods, &id, error).1,
+            }
+        }
+        writer.text += if is_batch { "]" } else { "" };
+        Ok(writer)
+    };
+    build_response((StatusCode::OK, ResponseWriter::create_body(has_blocks, write).await))
 }

@@ -32,6 +32,7 @@ use tokio::sync::Mutex;
 
 use self::error::ApiError;
 use self::guard::AllowedHosts;
+pub use self::read::spawn_body;
 use self::upload::BodyReceiver;
 use crate::budget::Budget;
 use crate::handle::NodeHandle;

@@ -86,7 +86,7 @@ impl FromRequestParts<NodeHandle> for RecordRequest {
 
 /// Returns a response body with the pieces that `produce` sends. An error makes the server close the connection
 /// before the response's end, which aborts the response.
-pub(super) fn spawn_body<Producer>(produce: impl FnOnce(mpsc::Sender<Bytes>) -> Producer) -> Body
+pub fn spawn_body<Producer>(produce: impl FnOnce(mpsc::Sender<Bytes>) -> Producer) -> Body
 where
     Producer: Future<Output = Result<(), BoxError>> + Send + 'static,
 {

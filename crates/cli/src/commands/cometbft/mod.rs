@@ -57,7 +57,7 @@ pub(crate) struct GenesisFlags {
     #[arg(long, value_name = "MILLISECONDS")]
     block_interval_ms: Option<u64>,
 
-    /// The largest block that the chain will ever have [default: 21MiB, or the chain's initial limit if it is more]
+    /// The largest block that the chain will ever have [default: 21MiB, or the chain's highest limit if it is more]
     #[arg(long, value_name = "SIZE")]
     max_block_bytes: Option<Size>,
 
@@ -65,7 +65,7 @@ pub(crate) struct GenesisFlags {
     #[arg(long, value_name = "SIZE")]
     mean_block_bytes: Option<Size>,
 
-    /// The most validators that the chain will ever have [default: 300, or twice the first count if it is more]
+    /// The most validators that the chain will ever have [default: 300, or twice the highest count if it is more]
     #[arg(long, value_name = "COUNT")]
     max_validator_count: Option<u16>,
 
@@ -122,7 +122,11 @@ fn print_genesis(flags: &GenesisFlags) -> Result<()> {
     }
     let block_bytes = (flags.mean_block_bytes)
         .map_or_else(|| client.measure_block_bytes(file.first_height), |size| Ok(size.byte_count))?;
-    match cistern_code::fit_coding(&file.build_genesis()?, block_bytes) {
+    // The stored bytes of a header grow with the validators, of which a chain often starts with few.
+    let present_validators = client.fetch_genesis_validators(client.fetch_latest_height()?)?;
+    let validators = std::cmp::max_by_key(file.validators.clone(), present_validators, Vec::len);
+    match cistern_code::fit_coding(&GenesisFile { validators, ..file.clone() }.build_genesis()?, block_bytes)
+    {
         Some(coding) => file.coding = coding,
         None => tracing::warn!(
             "with a mean block of {block_bytes} bytes, headers take a node over the 1.5% storage cap with each coding.symbol_count up to {}",

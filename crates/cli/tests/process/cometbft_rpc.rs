@@ -1,0 +1,81 @@
+//! `--cometbft-rpc` with large blocks, beside clients and peers that stall.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::ops::Range;
+
+use cistern_cometbft::{ChainBuilder, Converter, Source, encode_block};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+
+use crate::cometbft::{call_rpc, find_rpc_address, start_node};
+use crate::support::{RunningNode, Workspace};
+
+/// Returns a node with 10 blocks of 2 MB from height 1, whose transactions have many lengths.
+fn start_source(workspace: &Workspace) -> (ChainBuilder, RunningNode) {
+    let (mut builder, mut records) = (ChainBuilder::new(1, &[10; 4]), Vec::new());
+    for index in 0..10 {
+        let lengths = (0..1000).chain([24_576, 24_577, 1_450_000 + index]);
+        builder.append_block(
+            index as u64 * 1000,
+            lengths.map(|length| vec![length as u8; length]).collect(),
+            None,
+        );
+    }
+    let mut file = builder.get_genesis_file().clone();
+    file.max_block_bytes = 2_100_000;
+    workspace.write_file("comet.toml", file.to_toml());
+    let mut converter = Converter::start(&builder, 1, 1).unwrap();
+    converter.write_records(&builder, 11, (usize::MAX, false), &mut records).unwrap();
+    let node = start_node(workspace, "--data-dir source");
+    assert_eq!(node.post_blocks(records).0, 200);
+    (builder, node)
+}
+
+fn create_batch(heights: Range<u64>) -> Value {
+    heights.map(|height| json!({ "id": height, "method": "block", "params": [height] })).collect()
+}
+
+/// Sends a batch, and reads nothing.
+fn send_batch(node: &RunningNode, heights: Range<u64>) -> TcpStream {
+    let (mut stream, body) =
+        (TcpStream::connect(find_rpc_address(node)).unwrap(), create_batch(heights).to_string());
+    write!(stream, "POST / HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}\r\n\r\n{body}", body.len())
+        .unwrap();
+    stream
+}
+
+#[test]
+fn batch_of_large_blocks_is_answered_in_little_memory_beside_a_paused_client() {
+    let workspace = Workspace::new(0);
+    let (builder, mut node) = start_source(&workspace);
+    node.stop(Signal::TERM);
+    let node = start_node(&workspace, "--data-dir source");
+    assert_eq!(call_rpc(&node, "/block?height=1", None)["error"], Value::Null);
+    let initial_bytes = node.read_peak_memory_bytes();
+    let mut paused_stream = send_batch(&node, 1..9);
+    paused_stream.read_exact(&mut [0]).unwrap();
+    let responses = call_rpc(&node, "/", Some(create_batch(1..11)));
+    for (height, response) in (1..11).zip(responses.as_array().unwrap()) {
+        let (block_id, block) = builder.fetch_block(height).unwrap();
+        let expected = json!({ "block_id": block_id, "block": encode_block(block).unwrap() });
+        assert!(response["result"] == expected, "height {height}: {}", response["error"]);
+    }
+    assert!(node.read_peak_memory_bytes() < initial_bytes + (32 << 20));
+    assert_ne!(call_rpc(&node, "/status", None)["result"]["node_info"]["listen_addr"], "");
+}
+
+#[test]
+fn stored_block_is_returned_while_other_calls_wait_for_peers() {
+    let workspace = Workspace::new(0);
+    let (_, source) = start_source(&workspace);
+    let reader =
+        start_node(&workspace, &format!("--data-dir reader --role reader --peer {}", source.listen_address));
+    reader.wait_for_status(|status| status["header_height"] == 10);
+    assert_eq!(call_rpc(&reader, "/block", None)["error"], Value::Null);
+    kill_process(Pid::from_raw(source.get_process_id() as i32).unwrap(), Signal::STOP).unwrap();
+    let _streams = Vec::from_iter((1..10).map(|height| send_batch(&reader, height..height + 1)));
+    for _ in 0..10 {
+        assert_eq!(call_rpc(&reader, "/block", None)["error"], Value::Null);
+    }
+}
