@@ -49,7 +49,7 @@ However a node got its slice, it fetches the unproven epochs that peers offer ra
 
 | Evidence | Epochs that it keeps raw |
 | --- | --- |
-| Most holders that it dialed keep the epoch raw | All. A joiner is not ready until it has them, or no body has arrived for 120 s. |
+| Most holders that it [drew](drawn-peers.md) keep the epoch raw | All. A joiner is not ready until it has them, or no body has arrived for 120 s. |
 | Discovery has finished, and all known peers are too few to save it | All. A total eclipse looks the same, and is pruned when it ends. |
 | An audit met too few claims, or three in a row verified too few | All. |
 | None of these, but most connected subnets offer it | Up to 8: half at random, and half the rarest. |

@@ -88,7 +88,8 @@ If none has it after a random wait of up to 10 minutes, the node downloads that 
 manifests it does so for every epoch**, and saves only the uploads. Reading or posting a block of the unsealed epoch has the same effect for that epoch.
 
 It is ready with the newest header, and while at most the two newest slices are missing. It acts as a full node, which `acting_role` in
-the status shows, while it knows fewer than `min_saved_slices` addresses, or most of its peers keep the third newest epoch unsaved.
+the status shows, while it knows fewer than `min_saved_slices` addresses, or most of its peers keep the third newest epoch unsaved. Other
+storage nodes count against that, [unless the holders are too few](bugs/storage_peers_leave_raw_majority.md).
 
 ## As built: limiting traffic
 

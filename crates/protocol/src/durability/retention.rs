@@ -19,7 +19,7 @@ use crate::peers::DRAIN_CAPABILITY;
 use crate::peers::Peering;
 use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
-use crate::state::holders::has_too_few_claims;
+use crate::state::holders::{has_too_few_claims, is_drawn};
 use crate::state::node::NodeState;
 use crate::sync::raw_budget::{
     MAX_RETAINED_EPOCH_COUNT, has_lost_holders, has_too_few_holders, is_unsavable,
@@ -267,7 +267,7 @@ impl Retention {
         }
         // Liars choose to connect, so inbound peers make a majority only on a node that has dialed none.
         let has_outbound_peer = peering.get_outbound_count() > 0;
-        let is_chosen = |peer: &Peer| peer.info.is_outbound || peering.is_seed(peer.info.key);
+        let is_chosen = |peer: &Peer| is_drawn(node, peering, peer) || peering.is_seed(peer.info.key);
         let is_witness = |peer: &Peer| !peer.info.is_introduced && (is_chosen(peer) || !has_outbound_peer);
         let (dialed_epochs, shared_epochs) = find_majority_epochs(node, fetcher, is_witness);
         // One subnet may just have answered first, or be the only holder that this node has dialed.
@@ -407,7 +407,7 @@ fn find_majority_epochs(
         let raw_epochs = RangeSet::from_iter(local.iter_contained_epochs(heights));
         (subnet, (raw_epochs.clone(), raw_epochs))
     }));
-    for (_, peer) in fetcher.peers.iter().filter(|(_, peer)| is_witness(peer) && !peer.has_storage_role) {
+    for (_, peer) in fetcher.peers.iter().filter(|(_, peer)| is_witness(peer)) {
         let (_, held_epochs) = holdings.entry(peer.info.subnet).or_default();
         held_epochs.extend(peer.announcement.slice_epochs.iter().cloned());
     }

@@ -69,7 +69,9 @@ pub(crate) fn blame_false_droplet(
         return fetcher.ban_sender(node, peering, actions, source, reason);
     }
     let announced_slice = fetcher.peers.get(source).map(|peer| peer.announcement.slice);
-    let slice = droplet.map(|droplet| droplet.slice).or(announced_slice);
+    // The sender may have announced any id since its response.
+    let slice = (droplet.map(|droplet| droplet.slice).or(announced_slice))
+        .filter(|&slice| slice < node.config.coding.slice_count);
     fetcher.blame.suspected_slice = slice.map(|slice| Refutation { epoch, slice });
     drop_source(node, peering, fetcher, actions, source, &reason);
 }

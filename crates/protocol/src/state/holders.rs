@@ -28,6 +28,11 @@ pub(crate) fn is_dialable(peering: &Peering, peer: &Peer) -> bool {
     peer.info.is_outbound || peering.is_dialable(peer.info.key)
 }
 
+/// Whether this node drew the address of `peer`, whichever side dialed.
+pub(crate) fn is_drawn(node: &NodeState, peering: &Peering, peer: &Peer) -> bool {
+    peer.info.is_outbound || peering.get_draw_time(node.get_time(), peer.info.key).is_some()
+}
+
 /// The holder that `peer` claims to be.
 pub(crate) fn describe_claim(peering: &Peering, peer: &Peer) -> Holder {
     let is_responsive = is_dialable(peering, peer) && !peer.is_suspect();

@@ -10,7 +10,7 @@ use crate::fetch::Peer;
 use crate::peers::Peering;
 use crate::saved_rule::{Tally, Verdict};
 use crate::state::fetcher::Fetcher;
-use crate::state::holders::{describe_claim, describe_record, has_too_few_claims};
+use crate::state::holders::{describe_claim, describe_record, has_too_few_claims, is_drawn};
 use crate::state::node::NodeState;
 
 /// A node that holds this many sealed epochs raw fetches no further one that the network may have saved.
@@ -73,7 +73,7 @@ fn is_join_budget_spent(node: &NodeState, peering: &Peering, fetcher: &Fetcher, 
     };
     let may_be_saved = |epoch: u64| {
         !is_kept_raw_by_most_holders(node, fetcher, epoch, |peer| !peer.info.is_introduced)
-            && !is_kept_raw_by_most_holders(node, fetcher, epoch, |peer| peer.info.is_outbound)
+            && !is_kept_raw_by_most_holders(node, fetcher, epoch, |peer| is_drawn(node, peering, peer))
             && !is_unsavable(node, peering, fetcher, epoch)
     };
     newest_epochs.len() == MAX_RETAINED_EPOCH_COUNT
@@ -102,7 +102,7 @@ pub(crate) fn may_fetch_raw(
     is_within_budget && !is_queued
         || node.get_window_epochs().contains(&epoch)
         || is_kept_raw_by_most_holders(node, fetcher, epoch, |peer| !peer.info.is_introduced)
-        || is_kept_raw_by_most_holders(node, fetcher, epoch, |peer| peer.info.is_outbound)
+        || is_kept_raw_by_most_holders(node, fetcher, epoch, |peer| is_drawn(node, peering, peer))
         || !peering.is_discovering() && has_too_few_holders(node, peering, fetcher, epoch)
 }
 
@@ -144,11 +144,13 @@ fn has_spare_room(node: &NodeState, fetcher: &Fetcher, epoch: u64, fetched_epoch
 }
 
 /// Made-up addresses and slices cannot hide this. One subnet is no majority, since it may just have answered first.
+///
+/// A holder counts whatever its role. Otherwise a few raw peers would be the majority among storage nodes.
 pub(crate) fn is_kept_raw_by_most_holders(
     node: &NodeState,
     fetcher: &Fetcher,
     epoch: u64,
-    is_witness: fn(&Peer) -> bool,
+    is_witness: impl Fn(&Peer) -> bool,
 ) -> bool {
     let heights = node.local.get_heights(epoch);
     let count_subnets = |is_counted: &dyn Fn(&Peer) -> bool| {
@@ -157,8 +159,7 @@ pub(crate) fn is_kept_raw_by_most_holders(
     };
     let is_raw = |peer: &Peer| peer.unsaved_heights.overlaps(&heights);
     count_subnets(&|_| true) > 1
-        && 2 * count_subnets(&is_raw)
-            > count_subnets(&|peer| is_raw(peer) || peer.has_slice(epoch) && !peer.has_storage_role)
+        && 2 * count_subnets(&is_raw) > count_subnets(&|peer| is_raw(peer) || peer.has_slice(epoch))
 }
 
 /// Whether `epoch` is not saved even if every address that remains to be dialed is a holder.

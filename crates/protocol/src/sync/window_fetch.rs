@@ -8,7 +8,9 @@ use rand::RngExt;
 use rangemap::RangeSet;
 
 use crate::history::rebuild::Rebuild;
+use crate::peers::Peering;
 use crate::state::fetcher::Fetcher;
+use crate::state::holders::is_drawn;
 use crate::state::node::NodeState;
 use crate::witnesses::Votes;
 
@@ -29,6 +31,7 @@ impl WindowFetch {
     pub(crate) fn select_epochs(
         &mut self,
         node: &NodeState,
+        peering: &Peering,
         fetcher: &mut Fetcher,
         rebuild: &Rebuild,
         deferred_epochs: &RangeSet<u64>,
@@ -37,10 +40,9 @@ impl WindowFetch {
         let window_epochs = node.get_window_epochs();
         let is_offered = |epoch| {
             let heights = local.get_heights(epoch);
-            let holders = fetcher
-                .peers
-                .iter()
-                .filter(|(_, peer)| peer.info.is_outbound && peer.has_slice(epoch) && !peer.has_storage_role);
+            let holders = fetcher.peers.iter().filter(|(_, peer)| {
+                peer.has_slice(epoch) && !peer.has_storage_role && is_drawn(node, peering, peer)
+            });
             let answers = holders.map(|(_, peer)| {
                 (peer.info.address.ip(), peer.announcement.raw_heights.gaps(&heights).next().is_none())
             });

@@ -232,6 +232,21 @@ fn expired_leases_and_dialers_of_the_earlier_release_admit_at_once() {
 }
 
 #[test]
+fn dialers_of_the_earlier_release_do_not_use_up_the_evictions_of_others() {
+    let mut network = create_full_node(80);
+    let index = add_client(&mut network);
+    network.nodes[index].rewrite = Some(Box::new(|message| {
+        if let PeeringMessage::Hello(hello) = message {
+            hello.capabilities = 0;
+        }
+    }));
+    network.run_until(RTT * 5, |_| false);
+    add_client(&mut network);
+    network.run_until(RTT * 5, |_| false);
+    assert_eq!(list_clients(&network).range(81..).count(), 2);
+}
+
+#[test]
 fn joiners_of_a_full_network_dial_about_as_often_as_it_admits_them() {
     let mut network = Network::default();
     for index in 0..150 {

@@ -19,7 +19,7 @@ impl Protocol {
         let postponed_epochs = self.postponement.get_postponed_epochs(is_coverage_running);
         self.needs.preemption = Preemption { postponed_epochs, is_coverage_running, ..self.needs.preemption };
         self.needs.preemption.update_store_wait(node, fetcher, &self.rebuild, deferred_epochs);
-        self.needs.window.select_epochs(node, fetcher, &self.rebuild, deferred_epochs);
+        self.needs.window.select_epochs(node, peering, fetcher, &self.rebuild, deferred_epochs);
         self.coverage.imports.review_epochs(node, &self.rebuild, &mut fetcher.rng);
         let lost_epoch = self.drain.as_ref().and_then(|drain| drain.find_lost_epoch(node));
         let restored_epoch = lost_epoch.or(self.coverage.imports.epoch);

@@ -61,3 +61,14 @@ fn epochs_are_hashed_one_at_a_time_and_keep_their_samples_meanwhile() {
         network.requests.iter().filter(|request| matches!(request, Request::DropletSample { .. }));
     assert_eq!(hashed_requests.count(), 6 * EPOCH_COUNT as usize);
 }
+
+#[test]
+fn sender_of_a_false_sample_cannot_name_a_slice_that_does_not_exist() {
+    let mut network = create_raw_holder();
+    network.check_delay = Duration::from_secs(2);
+    network.add_copiers(0..1, Corrupt).add_holders(1..9, Honest).run_for(1);
+    let announcement = Announcement { slice: u32::MAX - 1, ..Announcement::default() };
+    network.events.push(crate::common::receive_announcement(1, announcement));
+    let checked_slices = &network.run_for(10).checked_slices;
+    assert!(checked_slices.iter().all(|&slice| slice == 0), "{checked_slices:?}");
+}

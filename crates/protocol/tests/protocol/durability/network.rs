@@ -71,6 +71,8 @@ pub struct Network {
     pub hashing_times: Vec<Duration>,
     /// The changes of the slice id that the node has requested. None ends.
     pub slice_choices: Vec<SliceChoice>,
+    /// The slice of each check of a manifest.
+    pub checked_slices: Vec<u32>,
     /// The time between two polls of the node.
     pub step: Duration,
     pub events: Vec<Event>,
@@ -150,6 +152,7 @@ impl Network {
             check_delay: Duration::ZERO,
             hashing_times: Vec::new(),
             slice_choices: Vec::new(),
+            checked_slices: Vec::new(),
             step: STEP,
             events: Vec::new(),
             last_window: None,
@@ -409,6 +412,10 @@ impl Network {
                 let verdicts = samples.iter().map(|sample| (sample.source, sample.payload[0] == 0));
                 let outcome = Outcome::SamplesChecked { epoch, result: Ok(verdicts.collect()) };
                 self.delayed_events.push((self.elapsed + self.check_delay, Event::Outcome(outcome)));
+                return None;
+            }
+            Job::Key(KeyJob::CheckManifest { slice, .. }) => {
+                self.checked_slices.push(slice);
                 return None;
             }
             Job::SaveAddressBook(address_book) => {

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use cistern_protocol::peers::{STORAGE_ROLE_FLAG, TEMPORARY_PEERS_CAPABILITY};
 use cistern_protocol::*;
 
 use super::network::Behavior::*;
 use super::network::*;
-use crate::common::{create_stored_state, receive_announcement};
+use crate::common::{create_stored_state, receive_announcement, set_capabilities};
 
 #[test]
 fn a_joiner_keeps_an_epoch_raw_although_one_host_offers_enough_droplets() {
@@ -609,4 +610,43 @@ fn joiner_takes_no_raw_copy_while_its_peel_waits_for_loaded_holders() {
         // Holders that only claim to be loaded do not keep the node from the copy.
         assert_eq!(count_raw_epochs(network.run_for(40)), 3, "{load:?}");
     }
+}
+
+/// Connects seven holders in the storage role, and two peers that offer every epoch raw. Further addresses are untried.
+fn add_storage_holders(network: &mut Network) -> &mut Network {
+    network.add_holders(0..7, Busy);
+    set_capabilities(&mut network.events, TEMPORARY_PEERS_CAPABILITY | STORAGE_ROLE_FLAG);
+    network.add_raw_holders(7..9, Honest).add_records(10..20)
+}
+
+#[test]
+fn few_raw_peers_among_storage_nodes_cannot_make_a_node_exceed_the_budget() {
+    for slice_epochs in [0..0, 0..20] {
+        let mut network =
+            Network::new(20, Inventory { slice_epochs: create_set(slice_epochs), ..Inventory::default() });
+        add_storage_holders(&mut network).run_for(15);
+        assert!(count_raw_epochs(&network) <= MAX_RETAINED_EPOCH_COUNT, "{}", count_raw_epochs(&network));
+    }
+}
+
+#[test]
+fn few_raw_peers_among_storage_nodes_do_not_make_another_act_as_a_full_node() {
+    let inventory = Inventory { slice_epochs: create_set(0..20), ..Inventory::default() };
+    let mut network = Network::with_config(20, inventory, |config| config.role = Role::Storage);
+    assert_eq!(add_storage_holders(&mut network).run_for(5).get_status().acting_role, Role::Storage);
+}
+
+#[test]
+fn dialed_liars_cannot_make_a_seed_exceed_the_budget() {
+    let mut network = Network::new(20, Inventory { slice_epochs: create_set(0..20), ..Inventory::default() });
+    for slice in 0..9 {
+        let first_index = network.events.len();
+        network.add_peer(slice, Busy, None, false, false);
+        // The second connection is this node's check that the peer can be dialed.
+        let Event::Connected { key, address, .. } = network.events[first_index] else { panic!() };
+        let connection = ConnectionId(1000 + u64::from(slice));
+        network.events.push(Event::Connected { connection, key, address, is_outbound: true });
+    }
+    network.run_for(1).add_raw_holders(9..11, Honest).run_for(10);
+    assert!(count_raw_epochs(&network) <= MAX_RETAINED_EPOCH_COUNT, "{}", count_raw_epochs(&network));
 }
