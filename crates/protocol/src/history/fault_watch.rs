@@ -26,6 +26,11 @@ impl FaultWatch {
         }
     }
 
+    /// The time since the first failure, or zero without one.
+    pub(super) fn get_failure_duration(&self, now: Duration) -> Duration {
+        now - self.first_failure_at.unwrap_or(now)
+    }
+
     /// `idle_error` is the current fault of this host, unless the block is being fetched or delivered.
     pub(super) fn update_idle_time(&mut self, now: Duration, idle_error: Option<&LocalError>) {
         self.idle_since = idle_error.map(|_| self.idle_since.unwrap_or(now));

@@ -22,7 +22,7 @@ use crate::wire::read_job::SymbolMap;
 
 /// The typical size of one delivery from memory, which is all that a stuck consumer can keep allocated.
 pub(super) const CHUNK_BYTES: u64 = 4 << 20;
-/// A consumer that takes longer for one delivery counts as slow until the end of that epoch.
+/// A consumer that takes longer for one delivery, its failed attempts included, counts as slow until the end of that epoch.
 const SLOW_DELIVERY_TIME: Duration = Duration::from_secs(2);
 /// A stream that needs at most one block, or one part in this many of an epoch's blocks, does not rebuild it.
 const PARTIAL_READ_DIVISOR: u64 = 3;
@@ -300,6 +300,9 @@ impl Streams {
         {
             stream.fault_watch.record_failure(node.get_time(), &error);
             stream.retry_at = fetcher.record_local_error(node, error);
+            if stream.fault_watch.get_failure_duration(node.get_time()) >= SLOW_DELIVERY_TIME {
+                stream.slow_epoch = Some(node.local.find_epoch(next_height));
+            }
         }
     }
 

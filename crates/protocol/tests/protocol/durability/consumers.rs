@@ -362,3 +362,25 @@ fn stream_without_a_source_ends_during_a_fault_of_another_job() {
     });
     assert_fault_is_reported(result, 60..75);
 }
+
+#[test]
+fn output_whose_deliveries_keep_failing_delays_no_prune() {
+    let inventory =
+        Inventory { raw_heights: create_set(0..3 * BLOCKS_PER_EPOCH), ..create_saved_inventory(3) };
+    let mut network = Network::new(3, inventory);
+    open_stream(&mut network, StreamId::OUTPUT, 0);
+    network.add_holders(0..10, Honest);
+    for elapsed_s in 0..5 {
+        assert_eq!(
+            network.run_for(1).pruned_epochs.len(),
+            if elapsed_s < 3 { 0 } else { 3 },
+            "{elapsed_s} s"
+        );
+        let result = Err(create_disk_error());
+        network.events.push(Event::Outcome(Outcome::Delivered {
+            stream: StreamId::OUTPUT,
+            next_height: 0,
+            result,
+        }));
+    }
+}

@@ -1,0 +1,11 @@
+# A full output volume stopped pruning
+
+- **Found by:** a model that tested the system; it wrote none of the code.
+- **How it showed:** while the volume of `--output` was full, the data directory on another volume held five saved epochs raw: 679 MB against a cap of 11 MB.
+- **Cause:** an epoch is not pruned while a consumer that keeps up is about to need it. A consumer counted as slow only once a single delivery had
+  lasted 2 s, which one that fails at once and is retried never does.
+- **Fix:** failed attempts at the same block count toward those 2 s.
+- **Cost:** after such a fault, the output rebuilds the pruned epochs from the network, as it does after a blocked pipe.
+- **Tests:** `output_whose_deliveries_keep_failing_delays_no_prune`; `checks/regressions/full_output_disk_stops_pruning.py`.
+- **The script** first required the storage cap, which its control missed too: the output fetched part of a pruned epoch again from peers that were
+  about to prune it. Its five nodes can rebuild nothing, so no proof removes that part. It now requires that no epoch stays wholly raw.
