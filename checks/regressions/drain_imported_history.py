@@ -23,6 +23,7 @@ from harness import (
 
 NODE_COUNT = 230 if IS_CONTROL else 130
 RETIRED_COUNT = 4 if IS_CONTROL else NODE_COUNT * 40 // 100
+MIN_QUORUM_COUNT = 16
 ALARM_TIMEOUT_S = 90
 DRAIN_TIMEOUT_S = 90 if IS_CONTROL else 30
 
@@ -52,7 +53,18 @@ def check_drain_imported_history(*, has_raw_imports: bool = False) -> Verdict:
     log_progress(f"{is_reported=}")
 
     slice_ids = range(NODE_COUNT - RETIRED_COUNT, NODE_COUNT)
-    exit_codes = map_parallel(lambda index: run_drain(nodes[index], nodes[: index % 2]), slice_ids, RETIRED_COUNT)
+
+    def run_first_drain(slice_id: int) -> tuple[int, bool]:
+        """Returns the exit code, and whether it is right. Unsaved history must first be raw on the successors."""
+        successors = nodes[: slice_id % 2]
+        exit_code = run_drain(nodes[slice_id], successors)
+        if IS_CONTROL or exit_code != 0:
+            return exit_code, exit_code == (0 if IS_CONTROL else 3)
+        raw_count = count_nodes(successors or nodes[: slice_ids[0]], lambda status: status["unsaved_epoch_count"])
+        return exit_code, has_raw_imports and raw_count >= (len(successors) or MIN_QUORUM_COUNT)
+
+    first_results = map_parallel(run_first_drain, slice_ids, RETIRED_COUNT)
+    exit_codes = [exit_code for exit_code, _ in first_results]
     log_progress(f"{exit_codes=}")
 
     def replace_node(slice_id: int) -> None:
@@ -66,8 +78,7 @@ def check_drain_imported_history(*, has_raw_imports: bool = False) -> Verdict:
     output_path = Path("output.blocks")
     result = Node(chain.genesis_path, seed_addresses).run_rebuild("--output", output_path, timeout_s=30)
     comparison, drained_count = chain.compare_file(output_path), exit_codes.count(0)
-    # A first attempt may succeed once the other nodes hold the history raw.
-    has_expected_codes = set(exit_codes) <= ({0} if IS_CONTROL else {0, 3} if has_raw_imports else {3})
+    has_expected_codes = all(is_right for _, is_right in first_results)
     return Verdict(
         is_reported and has_expected_codes and comparison.is_complete(len(chain.blocks)),
         f"{is_reported=}, {drained_count=}; rebuild: {result}, {comparison}",
