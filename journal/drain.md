@@ -55,7 +55,7 @@ only copy in six ways, and never end in four. The files `bugs/drain_*.md` have e
 | What is in the custody? | What the store requires, held or lost, recomputed each second and at each status. | The chain and the bodies that the protocol can use, which faults and pins shorten. |
 | What releases raw bodies? | A proof that began after the drain. The node rebuilds a lost or partial epoch for it. | An audit of that epoch, which was built first. It counts a copy under manifest keys after one droplet, so a stolen key could feign it. |
 | What releases a slice? | The last audit of the drain, for 10 minutes. A failed one is repeated after 10 s, doubling to 10 minutes. | Marks and earlier estimates, which outlive their holders. A proof of each epoch, which downloads all history. |
-| How is it finite? | A leaving node fetches nothing above its last body. While it is not drained, it completes that epoch once it is sealed, for the proof. | Following the chain: every successor of a quorum would have to send each new block back within a block interval. |
+| How is it finite? | A leaving node abandons its join, which would delay the audit, and fetches nothing above its last body. While it is not drained, it completes that epoch once it is sealed, for the proof. | Following the chain: every successor of a quorum would have to send each new block back within a block interval. |
 | Who is a named successor? | The connection that was dialed to its address. Others with its key are closed, and it is never trimmed. | Any connection with that key, which a copied directory has too. |
 | Who votes? | [Every drawn peer](witnesses.md#witnesses-that-have-not-answered), from its dial. The target grows by two connections for each absent one, up to 512. | Only connected peers. |
 | And `storage` nodes? | In a small network, over 40% of all known peers must pass, and most of those without that role. | Omitting them: liars would declare `full`. Making them fetch the tail: 0.3.0 would not, and a liar could plant it. |

@@ -1,8 +1,9 @@
 """P4, P21 and P120: the deletions that wait for a quorum still happen in a network like a real one.
 
 Of 180 dialable peers a third lie: they claim everything, and refuse, ignore requests or stall their handshakes. They
-also report the addresses of three times as many undialable nodes, and of departed ones. Every honest node must prune its
-certificates, and save a posted epoch. Default drains of the fed node and of an undialable one must exit 0, and lose nothing.
+also report the addresses of three times as many undialable nodes, and of departed ones. Every honest node must prune
+its certificates, and save a posted epoch. Default drains of the fed node and of an undialable one must exit 0, and lose
+nothing.
 
 If CISTERN_PEER_BINARIES names the directory of another release, half of the honest peers run that.
 """

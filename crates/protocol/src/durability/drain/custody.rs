@@ -149,6 +149,16 @@ pub(crate) fn find_sync_end_height(local: &LocalChain, may_complete_epoch: bool)
     last_epoch.map_or(end_height, |epoch| epoch.first_height)
 }
 
+/// The epochs that a leaving node lacks, and of which it has never held anything. An unfinished join would delay its audits.
+pub(crate) fn list_abandoned_epochs(local: &LocalChain) -> RangeSet<u64> {
+    let mut epochs =
+        subtract_ranges(&RangeSet::from_iter(local.get_missing_slices()), &list_required_slices(local));
+    for heights in list_required_heights(local) {
+        epochs.remove(local.find_epoch(heights.start)..local.find_epoch(heights.end - 1) + 1);
+    }
+    epochs
+}
+
 pub(super) fn count_missing(required: &RangeSet<u64>, present: &RangeSet<u64>) -> u64 {
     required.iter().flat_map(|run| present.gaps(run)).map(|gap| gap.end - gap.start).sum()
 }

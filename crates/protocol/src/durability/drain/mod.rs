@@ -18,8 +18,8 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use self::audits::AuditTimer;
-pub(crate) use self::custody::find_sync_end_height;
 use self::custody::{Custody, count_missing};
+pub(crate) use self::custody::{find_sync_end_height, list_abandoned_epochs};
 pub(crate) use self::handover::list_handover_heights;
 use self::readback::Readback;
 use crate::fetch::{Peer, PendingRequest};

@@ -49,11 +49,11 @@ impl Protocol {
             PeerNeed::Checking { epoch }
         } else if self.coverage.get_epoch(node).is_some() || self.certificates.is_fetching_shards() {
             PeerNeed::Visiting
+        } else if let Some(drain) = self.drain.as_ref().filter(|drain| drain.successors.is_empty()) {
+            PeerNeed::DrawingSuccessors { absent_count: drain.absent_count }
         } else if !self.manifests.join.get_deferred_epochs().is_empty() {
             // The join finds its own holders, and a search for a newer tip would replace them.
             PeerNeed::Following
-        } else if let Some(drain) = self.drain.as_ref().filter(|drain| drain.successors.is_empty()) {
-            PeerNeed::DrawingSuccessors { absent_count: drain.absent_count }
         } else if self.missing_watch.is_stalled() || self.is_tip_stale() {
             PeerNeed::Searching
         } else if self.load.needs_clients(&fetcher.peers) {

@@ -1,6 +1,6 @@
 //! Selecting the sealed epochs to fetch, from what the store, the streams and the durability checks need.
 
-use crate::durability::list_handover_heights;
+use crate::durability::{list_abandoned_epochs, list_handover_heights};
 use crate::history::admission::Preemption;
 use crate::protocol::Protocol;
 use crate::state::repair_lists::request_repair_lists;
@@ -16,7 +16,10 @@ impl Protocol {
         self.retention.review_epochs(node, peering, fetcher, audited_count, output_heights);
         self.postponement.review_epochs(node, fetcher, &self.streams, deferred_epochs);
         let is_coverage_running = self.coverage.is_running();
-        let postponed_epochs = self.postponement.get_postponed_epochs(is_coverage_running);
+        let abandoned_epochs =
+            if peering.is_leaving() { list_abandoned_epochs(&node.local) } else { Default::default() };
+        let postponed_epochs =
+            &self.postponement.get_postponed_epochs(is_coverage_running) | &abandoned_epochs;
         self.needs.preemption = Preemption { postponed_epochs, is_coverage_running, ..self.needs.preemption };
         self.needs.preemption.update_store_wait(node, fetcher, &self.rebuild, deferred_epochs);
         self.needs.window.select_epochs(node, peering, fetcher, &self.rebuild, deferred_epochs);
@@ -36,6 +39,7 @@ impl Protocol {
         );
         self.bodies.probe.retain_verified_epochs(node, fetcher, &mut self.needs.reserve_blocked_epochs);
         self.needs.idle_epochs.extend(self.postponement.get_unavailable_epochs().iter().cloned());
+        self.needs.idle_epochs.extend(abandoned_epochs);
         let background_epochs = self.manifests.verifier.epoch.into_iter().chain(restored_epoch);
         self.needs.idle_epochs.extend(background_epochs.map(|epoch| epoch..epoch + 1));
         self.needs.handover_heights = list_handover_heights(node, peering, fetcher);

@@ -166,3 +166,15 @@ fn part_of_an_epoch_is_fetched_only_from_a_leaving_peer_and_among_too_few_holder
         assert_eq!(network.inventory.raw_heights.contains(&1), expected);
     }
 }
+
+#[test]
+fn node_that_leaves_during_its_join_fetches_no_further_history() {
+    let mut network =
+        Network::new(20, Inventory { slice_epochs: create_set(19..20), ..Inventory::default() });
+    network.answers_pings = true;
+    network.protocol.start_drain(vec![vec![([127, 1, 1, 1], 1001).into()]]);
+    let tip = create_stored_state(40, Inventory::default()).tip;
+    network.add_holders(100..112, Honest).edit_announcements(|announcement| announcement.tip = tip);
+    assert!(network.run_for(30).protocol.get_drain_status().is_drained, "{}", describe_missing(&network));
+    assert_eq!(network.inventory.slice_epochs, create_set(19..20));
+}
