@@ -61,6 +61,10 @@ only copy in six ways, and never end in four. The files `bugs/drain_*.md` have e
 | And `storage` nodes? | In a small network, over 40% of all known peers must pass, and most of those without that role. | Omitting them: liars would declare `full`. Making them fetch the tail: 0.3.0 would not, and a liar could plant it. |
 | Who takes part of an epoch? | Full nodes, from a leaving peer, if the known peers are too few to save that epoch. | Every leaving peer's part: a liar could plant bodies that need a rebuild to delete. |
 
+Among 120 honest nodes, 60 liars and 640 dead addresses (`deletions_end_in_hostile_network`, four contended cores), default drains first took 9 to 242 s. The
+slow ones waited for a toured proof of shards, and for scheduled audits, whose visits replace the drawn successors. A leaving node now keeps its connections
+for that proof, and runs only the audits that it needs.
+
 ## Limits
 
 - An audit counts a slice that was copied under manifest keys after one true droplet. A stolen key can thus make it overestimate, and release the leaving

@@ -1,4 +1,4 @@
-"""A drain ends while the chain grows and seals epochs, and while a consumer follows the leaving node (docs/retiring.md).
+"""A drain ends while the chain seals epochs, and while a consumer follows the leaving node (docs/retiring.md).
 
 Three followers of a fed node are drained in turn: to a quorum, to a named successor, and to one that starts only after
 further epochs have been sealed. The successor must then have every body of each.

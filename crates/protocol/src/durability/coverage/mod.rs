@@ -248,7 +248,8 @@ impl Coverage {
         } else if self.is_join_waiting && self.requested_audit.is_some() && !self.is_running() {
             self.start_audit(node, fetcher, AuditKind::Sampling);
         } else if !needs.is_any_urgent(&needs.raw_epochs) && !self.is_running() && lacks_only_idle_slices {
-            let due_kind = self.schedule.poll_due(node, peering, fetcher);
+            // A drain requests the audits that it needs. Any other would take the connections of its drawn successors.
+            let due_kind = self.schedule.poll_due(node, peering, fetcher).filter(|_| !peering.is_leaving());
             match self.requested_audit.map(|_| AuditKind::Sampling).or(due_kind) {
                 Some(kind) => self.start_audit(node, fetcher, kind),
                 None => {

@@ -178,3 +178,13 @@ fn node_that_leaves_during_its_join_fetches_no_further_history() {
     assert!(network.run_for(30).protocol.get_drain_status().is_drained, "{}", describe_missing(&network));
     assert_eq!(network.inventory.slice_epochs, create_set(19..20));
 }
+
+#[test]
+fn leaving_node_runs_no_audit_that_its_drain_does_not_need() {
+    let mut network = start_drain_with_inventory(1, create_inventory(0..0));
+    assert!(is_drained_after(network.add_holders(100..112, Honest), 30));
+    network.inventory.saved_epochs.clear();
+    network.publish_inventory();
+    network.step = Duration::from_millis(200);
+    assert_eq!(network.run_for(500).get_status().coverage.audit_count, 1);
+}

@@ -106,6 +106,8 @@ pub(super) struct Shards {
     fetches: Vec<ShardFetch>,
     /// Whether the raw certificates exceed [`MAX_EXCESS_BYTES`], or did before the prunes that are in progress.
     is_pruning: bool,
+    /// A successor that has adopted the shard of an interval never fetches it raw, so a leaving node prunes all that it can.
+    is_leaving: bool,
     /// When the proofs are evaluated again, even if no response arrives.
     next_evaluation_at: Duration,
     cursors: [Cursor; PURPOSES.len()],
@@ -240,9 +242,9 @@ impl Shards {
         self.cache.evict_idle_entries(actions, &self.read_intervals);
         self.read_failure_times.retain(|interval, _| self.read_intervals.contains(interval));
         self.audit.poll(node, fetcher, self.audit_count);
+        self.is_leaving = peering.is_leaving();
         self.is_pruning = node.local.certificates.status.unsaved_certificate_bytes > MAX_EXCESS_BYTES
-            // A successor that has adopted the shard of an interval never fetches it raw.
-            || peering.is_leaving()
+            || self.is_leaving
             || !self.cursors[Purpose::Prune as usize].has_failed
                 && self.fetches.iter().any(|fetch| fetch.purpose == Purpose::Prune);
         self.review_witnesses(node, peering, actions);
@@ -358,6 +360,7 @@ impl Shards {
 
     fn needs_standing_proof(&self, node: &NodeState) -> bool {
         self.cursors[Purpose::Prune as usize].has_failed
+            || self.is_leaving
             || node.local.certificates.pruned_intervals.is_empty()
     }
 
