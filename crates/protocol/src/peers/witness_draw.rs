@@ -6,10 +6,11 @@ use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Peering;
 use super::entry::{Entry, Source};
+use crate::address::Subnet;
 use crate::wire::event::{Actions, DialFailure};
 use crate::wire::ids::{Now, PeerKey};
 use crate::witnesses::Answer;
@@ -21,6 +22,8 @@ const ABSENCE_TIMEOUT: Duration = Duration::from_mins(10);
 const IDLE_TIMEOUT: Duration = Duration::from_mins(1);
 /// A dial and its TLS handshake have succeeded or failed after this long.
 const MAX_DIAL_DURATION: Duration = Duration::from_secs(15);
+/// With a third dissenting, a conclusive draw takes about this many peers.
+const MIN_FULL_DRAW_COUNT: usize = 96;
 
 #[derive(Debug)]
 pub(super) struct WitnessDraw {
@@ -131,13 +134,15 @@ impl Peering {
 
     /// The witnesses that have no connection with an announcement, except the reached ones that `is_listed` accepts.
     pub(crate) fn list_absent_witnesses(&self, is_listed: impl Fn(PeerKey) -> bool) -> Vec<(IpAddr, Answer)> {
-        // For each address in use, the start of its attempt, or `None` once its owner has announced itself.
+        // For each address in use, the start of its attempt, or `None` once its owner is dialable and has announced itself.
         let dials =
             self.dialer.pending.iter().map(|(&address, &(started_at, _))| (address, Some(started_at)));
         let mut attempts = FxHashMap::from_iter(dials);
         for (_, connection) in self.connections.iter().filter(|(_, open)| !open.info.is_introduced) {
             match connection.get_listen_address() {
-                Some(address) if connection.holdings.is_some() => _ = attempts.insert(address, None),
+                Some(address) if connection.holdings.is_some() && connection.is_dialable => {
+                    _ = attempts.insert(address, None)
+                }
                 Some(address) if connection.info.is_outbound => {
                     attempts.entry(address).or_insert(Some(connection.opened_at));
                 }
@@ -157,6 +162,27 @@ impl Peering {
                 .then_some((address.ip(), answer))
         };
         self.book.iter().filter_map(describe_entry).collect()
+    }
+
+    /// The probability with which the draw has selected a subnet that the node can reach. It is 1 until the draw is full.
+    ///
+    /// The dialer skips a peer that has dialed this node, so the caller draws those with the same probability. Only reached
+    /// addresses count, since made-up ones would lower it.
+    pub(crate) fn get_draw_probability(&self) -> f64 {
+        if self.get_outbound_count() < MIN_FULL_DRAW_COUNT {
+            return 1.0;
+        }
+        let outbound = self.connections.iter_joined().filter(|(_, open)| open.info.is_outbound);
+        let mut subnets = FxHashSet::from_iter(outbound.map(|(_, open)| open.info.subnet));
+        let (drawn_count, usage) = (subnets.len(), self.get_usage());
+        let undrawn = self.book.iter().filter(|&(address, entry)| {
+            entry.source == Source::Reached
+                && entry.failure_count == 0
+                && entry.ban_count == 0
+                && !usage.contains(address)
+        });
+        subnets.extend(undrawn.map(|(address, _)| Subnet::from_ip(address.ip())));
+        drawn_count as f64 / subnets.len() as f64
     }
 
     /// The absent witnesses, without the pending ones.

@@ -2,6 +2,8 @@
 
 use std::net::SocketAddr;
 
+use rand::RngExt;
+
 use super::Protocol;
 use crate::durability::{Drain, DrainStatus, find_sync_end_height};
 
@@ -33,7 +35,7 @@ impl Protocol {
             // An earlier sample may be from a holder that has begun to leave since.
             self.saver.restart_challenges(self.node.get_time(), &mut self.peering);
             self.coverage.interrupt_audit(&self.node, &self.peering, &mut self.fetcher, &mut self.actions);
-            Drain::new(&mut self.node, &mut self.peering, successors)
+            Drain::new(&mut self.node, &mut self.peering, successors, self.fetcher.rng.random())
         });
         drain.reset_audit_delay();
     }

@@ -7,6 +7,7 @@ mod audits;
 mod custody;
 mod handover;
 mod missing;
+mod quorum;
 mod readback;
 
 use std::collections::BTreeMap;
@@ -21,6 +22,7 @@ use self::audits::AuditTimer;
 use self::custody::{Custody, count_missing};
 pub(crate) use self::custody::{find_sync_end_height, list_abandoned_epochs};
 pub(crate) use self::handover::list_handover_heights;
+use self::quorum::{is_draw_conclusive, is_majority_of_network};
 use self::readback::Readback;
 use crate::fetch::{Peer, PendingRequest};
 use crate::peers::Peering;
@@ -30,7 +32,6 @@ use crate::state::node::NodeState;
 use crate::wire::drain_job::DrainOutcome;
 use crate::wire::event::Actions;
 use crate::wire::ids::ConnectionId;
-use crate::witnesses::{Answer, Votes};
 
 /// The time between the dials to a successor, and between the scans of all intervals.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
@@ -64,16 +65,23 @@ pub(crate) struct Drain {
     /// Whether the node was drained at the last review.
     pub(crate) was_drained: bool,
     audit_timer: AuditTimer,
+    /// Selects the inbound peers that count in a quorum.
+    salt: u64,
     started_at: Duration,
     review_at: Duration,
 }
 
 impl Drain {
-    pub(crate) fn new(node: &mut NodeState, peering: &mut Peering, successors: Vec<Vec<SocketAddr>>) -> Self {
+    pub(crate) fn new(
+        node: &mut NodeState,
+        peering: &mut Peering,
+        successors: Vec<Vec<SocketAddr>>,
+        salt: u64,
+    ) -> Self {
         peering.set_successors(successors.iter().flatten().copied());
         node.proofs.start_drain_evidence();
         let custody = Custody::new(node, node.local.get_next_height());
-        Self { successors, custody, started_at: node.get_time(), ..Self::default() }
+        Self { successors, custody, salt, started_at: node.get_time(), ..Self::default() }
     }
 
     fn update_custody(&mut self, node: &NodeState) {
@@ -226,7 +234,8 @@ impl Drain {
         if !self.successors.is_empty() {
             return answers.iter().filter(|(_, agrees)| *agrees).count() == self.successors.len();
         }
-        node.get_time() >= self.started_at + REDIAL_TIME && is_draw_conclusive(node, peering, &answers)
+        node.get_time() >= self.started_at + REDIAL_TIME
+            && is_draw_conclusive(node, peering, &answers, self.salt)
             || !peering.is_discovering() && is_majority_of_network(node, peering, &answers)
     }
 
@@ -282,35 +291,6 @@ impl Drain {
             readback.handle_outcome(node, peering, fetcher, outcome);
         }
     }
-}
-
-/// Whether so many drawn peers agree that one of them is honest.
-fn is_draw_conclusive(node: &NodeState, peering: &Peering, answers: &[(&Peer, bool)]) -> bool {
-    // The absent witnesses include the peers without an announcement.
-    let drawn =
-        answers.iter().filter(|(peer, _)| peer.info.is_outbound && peering.is_permanent(peer.info.key));
-    let mut answers = Vec::from_iter(
-        drawn.map(|&(peer, agrees)| (peer.info.address.ip(), Answer::new(agrees, peer.connected_at))),
-    );
-    answers.extend(peering.list_absent_witnesses(|_| false));
-    peering.iter_draw_prefixes(node.now).any(|draw_times| {
-        Votes::count_draw(node.config.max_holders_per_subnet, &answers, &draw_times).is_conclusive()
-    })
-}
-
-/// Whether more of all known peers agree than can be liars, and most of those that would fetch bodies.
-///
-/// A peer declares its own role, so the `storage` nodes stay in the first total.
-fn is_majority_of_network(node: &NodeState, peering: &Peering, answers: &[(&Peer, bool)]) -> bool {
-    let count_votes = |is_counted: fn(&Peer) -> bool| {
-        let connected = answers.iter().filter(|&&(peer, agrees)| agrees || is_counted(peer));
-        // The peers that remain during an outage may all lie, so a failed dial removes no voter.
-        let absent = peering.iter_unconnected_records().map(|record| (record.address.ip(), false));
-        let known =
-            Vec::from_iter(connected.map(|&(peer, agrees)| (peer.info.address.ip(), agrees)).chain(absent));
-        Votes::count_answers(node.config.max_holders_per_subnet, known.into_iter())
-    };
-    count_votes(|_| true).exceeds_liar_fraction() && count_votes(|peer| !peer.has_storage_role).is_majority()
 }
 
 fn find_named_peer<'a>(

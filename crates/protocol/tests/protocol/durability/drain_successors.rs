@@ -137,3 +137,26 @@ fn status_lists_the_successors_of_the_running_drain() {
     network.protocol.set_leaving(false);
     assert_eq!(network.protocol.get_drain_status().successors, None);
 }
+
+/// Lets a peer dial the node, which has reached its address before.
+fn add_inbound_peer(network: &mut Network, index: u8, offers_raw: bool) {
+    network.raw_listener = offers_raw.then_some(index);
+    let first_index = network.events.len();
+    add_advertised_peer(network, index, index);
+    if let Event::Connected { is_outbound, .. } = &mut network.events[first_index] {
+        *is_outbound = false;
+    }
+}
+
+#[test]
+fn dialable_peers_that_have_dialed_the_node_are_witnesses_too() {
+    for (outbound_count, offers_raw) in [(20, false), (130, false), (5, true)] {
+        let mut network = create_holder();
+        network.dial_failure = Some(DialFailure::Rejected);
+        reach_peers(&mut network, 140..240);
+        network.protocol.start_drain(Vec::new());
+        (140..240).for_each(|index| add_inbound_peer(&mut network, index, offers_raw));
+        add_raw_peers(network.add_records(0..130), outbound_count, Honest);
+        assert_eq!(is_drained_after(&mut network, 30), offers_raw, "{outbound_count}");
+    }
+}
