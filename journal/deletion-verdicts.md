@@ -19,7 +19,7 @@ must rest on no manifest key. [Drains](drain.md) have their own entry. The answe
 ## What remains
 
 - **A pause between a verdict and its deletion.** A process that is stopped after it has queued the prune deletes when it resumes. No check can close that window.
-- **Liars that pass a challenge** count toward the 40%. So does a holder that denies having copied its slice.
+- **Liars that pass a challenge**, [whole droplet](bugs/verify_counts_stalling_holders.md) included, count toward the 40%. So does a holder that denies having copied its slice.
 - **Validators' manifests are trusted**, as their headers are. A copy under one is sampled like an encoded slice, so a quorum that signs a false manifest can still cause a loss.
 - **Unverified claims can outweigh duplicate ids** beyond the first 100, and a forged copy is such a claim. The [loss bound](../docs/durability.md#loss-bound) counts false announcements toward the 40%.
 - **`saved_height` learns of a shrunken network only from an audit**, about every six hours. Marks that release 0.3.0 stored for forged copies stay until then.

@@ -10,7 +10,7 @@ On `scenarios/local.toml`, with release binaries of c48d0c06:
 - **8 of 13 default joins rebuilt history**, since their three random ids had no honest holder. The manual had promised a copy. At e62723f2, 0 of 6 did.
 - **The verdicts can disagree.** With 70 honest nodes paused, about 157 honest and 55 stalling holders remain. Both `verify` commands
   exit 0, and audits say "at risk" with 170 live slices. The threshold of `verify` is exact if the stalling holders count: 202 holders
-  pass and 199 fail. With 100 paused, `verify --network` exits 3. A first guess, that `verify` counted paused nodes, was wrong.
+  pass and 199 fail. With 100 paused, `verify --network` exits 3. A first guess, that `verify` counted paused nodes, was wrong. This is [fixed](bugs/verify_counts_stalling_holders.md).
 - **A failed `verify` understates its count.** It printed "156 passed a challenge" for 199 holders, of which two more gave "safe" in 3 s.
   The cause was not investigated.
 - **A `storage` node with an id that nobody holds** rebuilt epochs 0 and 1, reported ready, and had not fetched epoch 2, the newest, after

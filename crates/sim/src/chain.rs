@@ -45,6 +45,9 @@ impl SymbolicEpoch {
     }
 
     pub fn encode_sample(&self, droplet: DropletId, range: &Range<u64>) -> Payload {
+        if *range == (0..self.get_real_symbol_bytes()) {
+            return self.encode_droplet(droplet);
+        }
         Payload::new(range.end - range.start, derive_content(("sample", self.summary.index, droplet, range)))
     }
 

@@ -22,7 +22,7 @@ fn run_network(text: &str) -> SimulationReport {
 }
 
 #[test]
-fn returning_nodes_fetch_no_droplet_beside_a_third_of_liars() {
+fn returning_nodes_decode_no_droplet_beside_a_third_of_liars() {
     let report = run_network(&format!(
         "timeout_s = 30
         {LEDGER}
@@ -47,7 +47,14 @@ fn returning_nodes_fetch_no_droplet_beside_a_third_of_liars() {
         state = {{ behind = '400 KB' }}
         inbound = false"
     ));
-    assert_eq!(report.profiles["returning"].counters[Counter::DropletBytes], 0.0, "{report}");
+    let counters = &report.profiles["returning"].counters;
+    assert_eq!(
+        [Counter::ResolvingBytes, Counter::DuplicateBytes].map(|counter| counters[counter]),
+        [0.0; 2],
+        "{report}"
+    );
+    // Their proofs take one droplet of 6.3 KB from each of the 20 holders that answer, at most.
+    assert!(counters[Counter::DropletBytes] <= 20.0 * 6300.0, "{report}");
 }
 
 #[test]

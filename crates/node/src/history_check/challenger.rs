@@ -40,7 +40,8 @@ pub(super) struct Challenger<'a> {
 }
 
 impl<'a> Challenger<'a> {
-    /// The samples are ranges of droplets, or a `DropletSample` each if `config` has the role of a reader.
+    /// The samples are ranges of droplets, or a `DropletSample` each if `config` has the role of a reader. A whole
+    /// droplet follows the sample of that droplet.
     pub(super) fn new(config: &'a NodeConfig, store: &'a Arc<Store>) -> Result<Self, NodeError> {
         let (secret_key, socket_limits) = (rand::random(), SocketLimits::acquire());
         let transport = config.bind_transport(secret_key, socket_limits, None, BufferPool::new())?;
@@ -56,7 +57,7 @@ impl<'a> Challenger<'a> {
         &mut self,
         epochs: Range<u64>,
         tracker: &mut Tracker<'_>,
-        check_samples: impl Fn(u64, Arc<EpochLayout>, &[Sample]) -> Result<Verdicts, CheckError>,
+        mut check_samples: impl FnMut(u64, Arc<EpochLayout>, &[Sample]) -> Result<Verdicts, CheckError>,
     ) -> Result<(), CheckError> {
         let Some(first_epoch) = tracker.find_unsaved_epoch(&epochs) else { return Ok(()) };
         self.protocol.challenge_archived_epochs(first_epoch..epochs.end);

@@ -5,6 +5,8 @@
 //! | An archive's bodies | [`check_archive`] | 256 bytes from each holder |
 //! | The epoch's manifest | [`check_network`] | 1.7 KB from each holder |
 //! | The headers, by an audit | [`check_network`], where the manifest gives no proof | A third of the epoch |
+//!
+//! In the first two, each holder also sends one whole droplet every 10 minutes.
 
 mod archive;
 mod certificates;

@@ -1,9 +1,10 @@
 //! Challenges holders without an archive: against manifests, and else by audits.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use cistern_code::{DropletSample, EpochLayout};
+use cistern_code::{DropletId, DropletSample, EpochLayout, hash_droplets};
 use cistern_protocol::coverage::CoverageReport;
 use cistern_protocol::{ChallengeProgress, Role, SUBNET_CAP_CAUSE, Sample, Status};
 use cistern_store::Store;
@@ -24,6 +25,9 @@ use crate::node::Node;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The sync of manifests ends once none has arrived for this long. An epoch without one is audited.
 const MANIFEST_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The hash of each sampled droplet by epoch, as far as a manifest has confirmed it.
+type DropletHashes = BTreeMap<(u64, DropletId), [u8; blake3::OUT_LEN]>;
 
 /// Checks the sealed epochs of the range, up to the network's tip.
 ///
@@ -46,8 +50,9 @@ pub fn check_network(
             for start in (run.start.max(epochs.start)..end_epoch).step_by(BATCH_EPOCH_COUNT as usize) {
                 if !tracker.has_given_up() {
                     let batch = start..end_epoch.min(start + BATCH_EPOCH_COUNT);
+                    let mut hashes = DropletHashes::new();
                     let check =
-                        |epoch, layout, samples: &[Sample]| check_samples(&store, epoch, layout, samples);
+                        |epoch, layout, samples: &[Sample]| check_samples(&store, &mut hashes, epoch, layout, samples);
                     challenger.prove_epochs(batch, &mut tracker, check).await?;
                 }
             }
@@ -65,6 +70,7 @@ pub fn check_network(
 
 fn check_samples(
     store: &Store,
+    hashes: &mut DropletHashes,
     epoch: u64,
     layout: Arc<EpochLayout>,
     samples: &[Sample],
@@ -75,9 +81,16 @@ fn check_samples(
     };
     // Without verdicts, the epoch is left to an audit.
     let Some((manifest, summary)) = manifest.zip(store.get_epoch(epoch)) else { return Ok(Vec::new()) };
-    let is_correct = |sample: &Sample| {
-        DropletSample::new(layout.get_symbol_bytes() as u64, sample.range.start)
-            .is_some_and(|expected| expected.verify(&manifest, &summary, sample.droplet, &sample.payload))
+    let mut is_correct = |Sample { droplet, range, has_hashes, payload, .. }: &Sample| {
+        if !has_hashes {
+            return hashes.get(&(epoch, *droplet)).is_some_and(|hash| *hash == *hash_droplets(&[&**payload]));
+        }
+        let slice_hashes = DropletSample::new(layout.get_symbol_bytes() as u64, range.start)
+            .filter(|expected| expected.verify(&manifest, &summary, *droplet, payload))
+            .and_then(|expected| expected.extract_hashes(*droplet, payload));
+        let hash = slice_hashes.map(|slice_hashes| slice_hashes.as_chunks().0[droplet.slot as usize]);
+        hashes.extend(hash.map(|hash| ((epoch, *droplet), hash)));
+        hash.is_some()
     };
     Ok(samples.iter().map(|sample| (sample.source, is_correct(sample))).collect())
 }

@@ -3,6 +3,7 @@
 //! A claim counts for nothing. A holder counts once this node has dialed it and has compared a random range
 //! of a random droplet with the raw epoch. A slice that was copied under manifest keys may differ from the true one in
 //! any single bit although its holder is honest, so its holder must also send the true hashes of all its droplets.
+//! Every holder must also have [delivered](super::deliveries) a whole droplet.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -32,7 +33,7 @@ pub(super) const CHALLENGE_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Default)]
 pub(super) struct Challenge {
-    epoch: u64,
+    pub epoch: u64,
     started_at: Duration,
     expires_at: Duration,
     pub symbol_bytes: Option<u64>,
@@ -44,7 +45,8 @@ pub(super) struct Challenge {
     /// Those that no job has taken yet.
     samples: Vec<Sample>,
     pub checked_at: Duration,
-    pub confirmed: VerifiedHolders,
+    /// The holders whose sample is correct.
+    confirmed: VerifiedHolders,
 }
 
 impl Challenge {
@@ -77,6 +79,33 @@ impl Challenge {
             && !self.responders.contains_key(&source)
             && !self.confirmed.contains_key(&peer.info.key)
             && is_permanent(peering, peer)
+    }
+
+    pub(super) fn has_delivery(&self, node: &NodeState, key: PeerKey) -> bool {
+        node.proofs.has_delivery(key, self.started_at)
+    }
+
+    /// The droplet of which the peer with `source` and `key` has sent a sample that may count.
+    pub(super) fn find_sampled_droplet(&self, source: ConnectionId, key: PeerKey) -> Option<DropletId> {
+        let responder = self.responders.get(&source).and_then(|responder| Some(&responder.as_ref()?.1));
+        Some(self.locations.get(&responder.or(self.confirmed.get(&key))?.slice)?.0)
+    }
+
+    /// The droplet of which `request` asks for a sample, if it is for this epoch.
+    pub(super) fn find_requested_droplet(&self, request: &Request) -> Option<DropletId> {
+        match *request {
+            Request::DropletRange { epoch, droplet, .. } | Request::DropletSample { epoch, droplet, .. } => {
+                (epoch == self.epoch).then_some(droplet)
+            }
+            _ => None,
+        }
+    }
+
+    /// The holders that have sent a correct sample and a correct droplet.
+    pub(super) fn list_verified_holders(&self, node: &NodeState) -> VerifiedHolders {
+        let mut holders = self.confirmed.clone();
+        holders.retain(|&key, _| self.has_delivery(node, key));
+        holders
     }
 
     /// The holders that are confirmed if all samples so far are correct.
@@ -185,6 +214,14 @@ impl Challenge {
         let responder = self.responders.remove(&source).flatten();
         self.confirmed.extend(responder.filter(|_| is_correct));
         responder.map(|(_, holder)| holder.slice)
+    }
+
+    /// Discards the sample of a holder that has sent a false droplet.
+    pub(super) fn remove_holder(&mut self, key: PeerKey) {
+        self.confirmed.remove(&key);
+        for responder in self.responders.values_mut() {
+            responder.take_if(|(responder_key, _)| *responder_key == key);
+        }
     }
 
     /// Discards the samples of `peer` that its hello or announcement has invalidated.

@@ -4,6 +4,7 @@
 
 mod challenge;
 pub mod coverage;
+mod deliveries;
 mod drain;
 mod overlaps;
 mod postponement;
@@ -11,6 +12,7 @@ mod pruning;
 mod retention;
 mod saver;
 mod tour;
+mod transfer_durations;
 
 pub use drain::DrainStatus;
 pub(crate) use drain::{Drain, find_sync_end_height, list_abandoned_epochs, list_handover_heights};

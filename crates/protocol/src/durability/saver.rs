@@ -8,10 +8,11 @@ use cistern_code::Buffer;
 use cistern_code::statement::Refutation;
 
 use super::challenge::{CHALLENGE_TIMEOUT, Challenge};
+use super::deliveries::Deliveries;
 use super::tour::HolderTour;
 use crate::fetch::{Peer, PendingRequest, Requester};
-use crate::peers::{Peering, TourProgress};
-use crate::saved_rule::{SavedRule, Tally, Verdict};
+use crate::peers::{Peering, TourProgress, VisitState};
+use crate::saved_rule::{Holder, SavedRule, Tally, Verdict};
 use crate::state::blame::blame_false_droplet;
 use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
@@ -41,7 +42,8 @@ pub const SUBNET_CAP_CAUSE: &str = "peers claim enough slices, but in too few su
 pub struct ChallengeProgress {
     /// Those that connected and visited peers announce.
     pub claimed_slice_count: u32,
-    /// Those of which a dialable holder sent a correct sample. None is asked while too few holders are known.
+    /// Those of which a dialable holder sent a correct sample, and a whole droplet of any epoch. None is asked
+    /// while too few holders are known.
     pub confirmed_slice_count: u32,
     /// Those that save the epoch, given the duplicates among its holders.
     pub required_slice_count: u32,
@@ -62,6 +64,7 @@ struct DecodedEpoch {
 #[derive(Debug, Default)]
 pub(crate) struct Saver {
     challenges: BTreeMap<u64, Challenge>,
+    deliveries: Deliveries,
     /// The epochs for which a job runs. No challenge of theirs starts or expires meanwhile.
     running_epochs: BTreeSet<u64>,
     /// The epoch and the start of the one job that encodes and hashes whole slices. No challenge expires meanwhile.
@@ -127,11 +130,13 @@ impl Saver {
     }
 
     fn count_holders(&self, node: &NodeState, peering: &Peering, fetcher: &Fetcher, epoch: u64) -> Tally {
-        let no_holders = VerifiedHolders::new();
-        let confirmed = self.challenges.get(&epoch).map_or(&no_holders, |challenge| &challenge.confirmed);
-        let holders =
-            self.tour.as_ref().map(|tour| tour.list_holders(node, peering, fetcher, epoch, confirmed));
-        node.config.get_saved_rule().count_holders(&holders.unwrap_or_default())
+        node.config.get_saved_rule().count_holders(&self.list_holders(node, peering, fetcher, epoch))
+    }
+
+    fn list_holders(&self, node: &NodeState, peering: &Peering, fetcher: &Fetcher, epoch: u64) -> Vec<Holder> {
+        let verified = self.challenges.get(&epoch).map(|challenge| challenge.list_verified_holders(node));
+        let verified = verified.unwrap_or_default();
+        self.tour.as_ref().map_or_else(Vec::new, |tour| tour.list_holders(node, peering, fetcher, epoch, &verified))
     }
 
     /// The first epochs, in their turn, that need a proof now and have no challenge.
@@ -197,11 +202,14 @@ impl Saver {
         pending: &PendingRequest,
         payload: Buffer,
     ) {
-        if let Request::DropletRange { epoch, .. } | Request::DropletSample { epoch, .. } = pending.request
+        if let Request::DropletRange { epoch, .. } | Request::DropletSample { epoch, .. } | Request::Droplet { epoch, .. } = pending.request
             && let Some((challenge, peer)) =
                 self.challenges.get_mut(&epoch).zip(fetcher.peers.get(pending.connection))
         {
-            challenge.add_sample(node, peering, peer, pending, payload);
+            match pending.request {
+                Request::Droplet { .. } => self.deliveries.add_droplet(node, challenge, peer, pending, payload),
+                _ => challenge.add_sample(node, peering, peer, pending, payload),
+            }
         }
     }
 
@@ -231,7 +239,9 @@ impl Saver {
             let duration = node.get_time() - started_at;
             self.challenges.values_mut().for_each(|challenge| challenge.extend_timeout(duration));
         }
-        let Some((challenge, verdicts)) = self.end_job(node, fetcher, epoch, result) else { return };
+        let senders = self.deliveries.end_job(epoch);
+        let Some((challenge, mut verdicts)) = self.end_job(node, fetcher, epoch, result) else { return };
+        let droplet_verdicts = verdicts.split_off(verdicts.len().saturating_sub(senders.len()));
         for (source, is_correct) in verdicts {
             let slice = challenge.record_verdict(source, is_correct);
             if !is_correct {
@@ -243,13 +253,38 @@ impl Saver {
                 }
             }
         }
-        if challenge.exceeds_max_duration(node.get_time()) {
+        let mut honest_senders = Vec::new();
+        for (key, (source, is_correct)) in senders.into_iter().zip(droplet_verdicts) {
+            if is_correct {
+                honest_senders.push(key);
+            } else {
+                self.challenges.values_mut().for_each(|challenge| challenge.remove_holder(key));
+                let reason = format!("sent a false droplet (epoch {epoch})");
+                blame_false_droplet(node, peering, fetcher, actions, (source, epoch), None, reason);
+            }
+        }
+        // Those droplets may complete the proofs of the other epochs too.
+        let epochs = self.challenges.keys().copied().filter(|&other| other == epoch || !honest_senders.is_empty());
+        let epochs = Vec::from_iter(epochs.filter(|epoch| !self.running_epochs.contains(epoch)));
+        node.proofs.record_deliveries(node.now.monotonic, honest_senders.into_iter());
+        epochs.into_iter().for_each(|epoch| self.prove_epoch(node, peering, fetcher, actions, epoch));
+    }
+
+    /// Ends the challenge of `epoch` if its verified holders suffice.
+    fn prove_epoch(
+        &mut self,
+        node: &mut NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
+        actions: &mut Actions,
+        epoch: u64,
+    ) {
+        if self.challenges[&epoch].exceeds_max_duration(node.get_time()) {
             return;
         }
-        let Some(tour) = &mut self.tour else { return };
-        let holders = tour.list_holders(node, peering, fetcher, epoch, &self.challenges[&epoch].confirmed);
+        let holders = self.list_holders(node, peering, fetcher, epoch);
         if record_holders(node, actions, epoch, &holders) {
-            tour.record_success();
+            self.tour.iter_mut().for_each(HolderTour::record_success);
             self.challenges.remove(&epoch);
             self.archived_epochs.iter_mut().for_each(|epochs| _ = epochs.remove(&epoch));
             node.proofs.has_failed = false;
@@ -281,17 +316,27 @@ impl Saver {
         self.tour.as_ref().is_some_and(|tour| !tour.is_complete)
     }
 
-    /// The outbound connections from which no challenge awaits a sample.
-    pub(crate) fn list_sampled_connections(
+    /// What the challenges need of each outbound connection.
+    pub(crate) fn list_visit_states(
         &self,
+        node: &NodeState,
         peering: &Peering,
         fetcher: &Fetcher,
-    ) -> BTreeSet<ConnectionId> {
-        let peers = fetcher.peers.iter().filter(|&(source, peer)| {
-            peer.info.is_outbound
-                && self.challenges.values().all(|challenge| !challenge.needs_sample(peering, source, peer))
-        });
-        peers.map(|(source, _)| source).collect()
+    ) -> BTreeMap<ConnectionId, VisitState> {
+        let get_state = |source, peer: &Peer| {
+            let is_awaited = |challenge: &Challenge| {
+                challenge.needs_sample(peering, source, peer)
+                    || challenge.find_sampled_droplet(source, peer.info.key).is_some()
+                        && self.deliveries.needs_droplet(node, challenge, peer.info.key)
+            };
+            match self.challenges.values().any(is_awaited) {
+                true if self.deliveries.awaited_connections.contains(&source) => VisitState::Held,
+                true => VisitState::Awaited,
+                false => VisitState::Finished,
+            }
+        };
+        let peers = fetcher.peers.iter().filter(|(_, peer)| peer.info.is_outbound);
+        peers.map(|(source, peer)| (source, get_state(source, peer))).collect()
     }
 
     pub(crate) fn record_visits(&mut self, peering: &Peering, fetcher: &Fetcher, progress: &TourProgress) {
@@ -313,6 +358,7 @@ impl Saver {
         let elapsed = now - std::mem::replace(&mut self.polled_at, now);
         self.poll_at = now + POLL_INTERVAL;
         self.end_challenges(node, peering, fetcher);
+        self.deliveries.retain_epochs(&self.challenges);
         let due_epochs = self.list_due_epochs(node, fetcher);
         if due_epochs.is_empty() && self.challenges.is_empty() {
             (self.is_limited_by_subnet_cap, self.tour) = (false, None);
@@ -326,13 +372,18 @@ impl Saver {
 
         let rule = node.config.get_saved_rule();
         let are_samples_enough = |(&epoch, challenge): (&u64, &Challenge)| {
-            let responders = challenge.list_responders();
+            let responders = self.deliveries.list_responders(node, challenge);
             responders.len() >= rule.coding.min_saved_slices as usize
                 && rule
                     .prove_saved(epoch, &tour.list_holders(node, peering, fetcher, epoch, &responders))
                     .is_some()
         };
-        let is_complete = !self.challenges.is_empty() && self.challenges.iter().all(are_samples_enough);
+        let complete_epochs = self.challenges.iter().filter(|&entry| are_samples_enough(entry));
+        let complete_epochs = BTreeSet::from_iter(complete_epochs.map(|(&epoch, _)| epoch));
+        let is_complete = !self.challenges.is_empty() && complete_epochs.len() == self.challenges.len();
+        let incomplete_challenges =
+            self.challenges.values().filter(|challenge| !complete_epochs.contains(&challenge.epoch));
+        self.deliveries.request_droplets(node, fetcher, actions, incomplete_challenges);
         // Hashing costs several passes over the epoch, so a node defers it until it can give a proof. A check of an
         // archive reports how many slices have passed, and a decoder stays open only while that number grows.
         let is_urgent = |epoch| {
@@ -342,7 +393,7 @@ impl Saver {
             .filter(|&(epoch, challenge)| {
                 self.hashing_job.is_none()
                     && challenge.has_hashes()
-                    && (is_urgent(*epoch) || are_samples_enough((epoch, challenge)))
+                    && (is_urgent(*epoch) || complete_epochs.contains(epoch))
             })
             .map(|(&epoch, _)| epoch);
         let hashable_epochs = BTreeSet::from_iter(hashable_epochs);
@@ -353,21 +404,24 @@ impl Saver {
             tour.review_growth(node, peering, fetcher);
         }
         let is_waiting = fetcher.requests.iter_claims(Requester::Saving).next().is_some();
+        let is_advancing = tour.is_advancing || !is_complete && !self.deliveries.awaited_connections.is_empty();
         for (&epoch, challenge) in &mut self.challenges {
-            challenge.extend_timeout(if tour.is_advancing {
+            challenge.extend_timeout(if is_advancing {
                 elapsed.min(4 * POLL_INTERVAL)
             } else {
                 Duration::ZERO
             });
             let is_decoded = self.decoded_epoch.is_some_and(|decoded| decoded.epoch == epoch);
-            let is_batch_due = (is_decoded || !tour.is_advancing)
+            let is_batch_due = (is_decoded || !is_advancing)
                 && (!is_waiting || now >= challenge.checked_at + SAMPLE_BATCH_DELAY);
             let is_overdue = now >= challenge.checked_at + CHALLENGE_TIMEOUT / 3;
-            if !(is_complete || is_batch_due || is_overdue) || self.running_epochs.contains(&epoch) {
+            let is_blocking = self.deliveries.is_buffer_full && self.deliveries.has_droplets(epoch);
+            if !(is_complete || is_batch_due || is_overdue || is_blocking) || self.running_epochs.contains(&epoch) {
                 continue;
             }
             let is_hashing = self.hashing_job.is_none() && hashable_epochs.contains(&epoch);
-            let samples = challenge.take_samples(is_hashing);
+            let mut samples = challenge.take_samples(is_hashing);
+            samples.extend(self.deliveries.take_droplets(epoch));
             if !samples.is_empty() {
                 self.running_epochs.insert(epoch);
                 // A reader only looks the hashes up in a manifest.

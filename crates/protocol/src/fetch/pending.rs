@@ -103,6 +103,11 @@ impl PendingRequest {
         self.finish_at_s - self.sent_at_s
     }
 
+    /// Whether it is on time, or its response is arriving.
+    pub(crate) fn is_live(&self) -> bool {
+        self.lateness == Lateness::OnTime || self.has_started() && self.lateness != Lateness::Overdue
+    }
+
     /// Whether it is too late to cancel the response.
     pub(crate) fn has_started(&self) -> bool {
         self.received_bytes > 0

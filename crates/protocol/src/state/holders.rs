@@ -229,6 +229,8 @@ pub(crate) fn record_rebuild(
 ) {
     // One stored symbol would pass as the plain copy, or as a repair droplet, which its holder chooses.
     let samples = sources.iter().filter(|(_, droplet)| (1..SLICE_DROPLET_COUNT).contains(&droplet.slot));
+    let senders = samples.clone().filter_map(|&(connection, _)| fetcher.peers.get(connection));
+    node.proofs.record_deliveries(node.now.monotonic, senders.map(|peer| peer.info.key));
     let verified = samples.filter_map(|&(connection, droplet)| {
         let peer = fetcher
             .peers

@@ -5,12 +5,16 @@ use std::time::Duration;
 
 use rangemap::{RangeMap, RangeSet};
 
+use super::holders::MAX_CHALLENGE_DURATION;
 use crate::saved_rule::SavedProof;
+use crate::wire::ids::PeerKey;
 
 /// Holders leave, so an older proof deletes nothing. Neither does the stored mark of a saved epoch.
 const PROOF_LIFETIME: Duration = Duration::from_secs(60);
 /// For how long a proof or an audit lets a leaving node omit an epoch from its handover, or a joiner discard a slice.
 const EVIDENCE_LIFETIME: Duration = Duration::from_mins(10);
+/// A whole droplet counts for the challenges that start within this time.
+const DELIVERY_LIFETIME: Duration = Duration::from_mins(10);
 
 /// What the proofs and audits that began after a drain have found.
 #[derive(Debug, Default)]
@@ -40,11 +44,23 @@ pub(crate) struct Proofs {
     /// Whether the last challenge ended without a proof, or found too few holders to start.
     pub(crate) has_failed: bool,
     drain_evidence: Option<DrainEvidence>,
+    /// When each holder last sent a whole, correct droplet.
+    delivery_times: BTreeMap<PeerKey, Duration>,
 }
 
 impl Proofs {
     pub(super) fn insert(&mut self, now: Duration, proof: SavedProof) {
         self.proofs.insert(proof.get_epoch(), (proof, now + PROOF_LIFETIME));
+    }
+
+    pub(crate) fn record_deliveries(&mut self, now: Duration, keys: impl Iterator<Item = PeerKey>) {
+        self.delivery_times.retain(|_, time| now <= *time + DELIVERY_LIFETIME + MAX_CHALLENGE_DURATION);
+        self.delivery_times.extend(keys.map(|key| (key, now)));
+    }
+
+    /// Whether the owner of `key` has sent a whole droplet that counts for a challenge which began at `started_at`.
+    pub(crate) fn has_delivery(&self, key: PeerKey, started_at: Duration) -> bool {
+        self.delivery_times.get(&key).is_some_and(|&time| started_at <= time + DELIVERY_LIFETIME)
     }
 
     /// Notes a proof for a running drain, also if the node has no raw body of `epoch`.

@@ -217,7 +217,7 @@ pub enum BlockOrigin {
     Cache(u64),
 }
 
-/// A holder's response to a [`Request::DropletRange`] or a [`Request::DropletSample`].
+/// A holder's response to a [`Request::DropletRange`], a [`Request::DropletSample`] or a [`Request::Droplet`].
 #[derive(Debug)]
 pub struct Sample {
     /// The sender.

@@ -63,6 +63,8 @@ fn a_holder_that_refuses_a_sample_is_asked_for_the_same_one_again() {
         }
         _ => None,
     });
+    let Request::DropletRange { epoch, droplet, .. } = requests[0] else { panic!("{requests:?}") };
+    assert_eq!(requests.remove(1), Request::Droplet { epoch, droplet });
     assert!(requests.len() > 2 && requests.iter().all(|request| *request == requests[0]), "{requests:?}");
 }
 

@@ -21,7 +21,8 @@ use super::policy::get_audit_target_count;
 use super::report::{AuditResult, AuditSummary};
 use super::schedule::AuditKind;
 use crate::durability::overlaps::{select_epochs, sum_overlaps};
-use crate::fetch::{Lateness, Need, PendingRequest, Priority, Requester};
+use crate::durability::transfer_durations::TransferDurations;
+use crate::fetch::{Need, PendingRequest, Priority, Requester};
 use crate::history::reads::PeelSession;
 use crate::peers::Peering;
 use crate::saved_rule::{Holder, Response, Verdict};
@@ -39,10 +40,8 @@ use crate::witnesses::Quota;
 
 /// The requests that may be on time or arriving at once. It keeps the queue in front of new blocks short.
 const MAX_ACTIVE_REQUEST_COUNT: usize = 8;
-/// A response that has begun holds one of those for this long, or for `SAMPLE_TIMEOUT_FACTOR` times the median
-/// duration of the verified ones. Arriving bytes are no progress, since a liar can drip them.
+/// A response that has begun holds one of those for at least this long.
 const MIN_SAMPLE_TIMEOUT: Duration = Duration::from_secs(10);
-const SAMPLE_TIMEOUT_FACTOR: u32 = 4;
 /// The end of the audit waits this many such timeouts for a response that has begun.
 const FINAL_TIMEOUT_COUNT: u32 = 6;
 /// The audit ends once no holder has appeared or answered for this long.
@@ -100,11 +99,7 @@ struct Candidate {
 impl Candidate {
     /// Whether its droplet is on time, arriving or being verified, within `timeout` of the request.
     fn has_live_attempt(&self, node: &NodeState, fetcher: &Fetcher, timeout: Duration) -> bool {
-        let is_live = |pending: &PendingRequest| {
-            node.get_time() < self.requested_at + timeout
-                && (pending.lateness == Lateness::OnTime
-                    || pending.has_started() && pending.lateness != Lateness::Overdue)
-        };
+        let is_live = |pending: &PendingRequest| node.get_time() < self.requested_at + timeout && pending.is_live();
         self.attempt.is_some_and(|(id, _)| fetcher.requests.get(id).is_none_or(is_live))
     }
 }
@@ -126,8 +121,8 @@ pub(super) struct Audit {
     /// The requests that were not refused as busy.
     request_count: usize,
     received_bytes: u64,
-    /// The time from request to verdict of each correct droplet, in ascending order.
-    sample_durations: Vec<Duration>,
+    /// The time from request to verdict of each correct droplet.
+    sample_durations: TransferDurations,
     pub(super) started_at: Duration,
     timeout: Duration,
     visits: AuditVisits,
@@ -162,7 +157,7 @@ impl Audit {
             congested_holders: CongestedHolders::default(),
             request_count: 0,
             received_bytes: 0,
-            sample_durations: Vec::new(),
+            sample_durations: TransferDurations::default(),
             started_at: node.get_time(),
             timeout,
             visits: AuditVisits::default(),
@@ -179,7 +174,7 @@ impl Audit {
 
     /// The sum of the response times of its correct droplets. It grows with the holders' load, and omits waits for liars.
     pub(super) fn sum_sample_durations(&self) -> Duration {
-        self.sample_durations.iter().sum()
+        self.sample_durations.get_sum()
     }
 
     /// A paused audit requests nothing, so the silence of its holders must not end it.
@@ -233,9 +228,7 @@ impl Audit {
         let candidate = &mut self.candidates[index];
         (candidate.attempt, self.is_selection_due, self.progress_at) = (None, true, node.get_time());
         if is_correct {
-            let duration = node.get_time() - candidate.requested_at;
-            self.sample_durations
-                .insert(self.sample_durations.partition_point(|&other| other < duration), duration);
+            self.sample_durations.insert(node.get_time() - candidate.requested_at);
         }
         if !is_correct {
             self.fail_candidate(index);
@@ -435,10 +428,7 @@ impl Audit {
     }
 
     fn get_sample_timeout(&self, node: &NodeState) -> Duration {
-        // Until a droplet has arrived, the local link may be the cause, and further requests would slow it more.
-        (self.sample_durations.get(self.sample_durations.len() / 2))
-            .map_or((node.get_time() - self.started_at) / 2, |&median| SAMPLE_TIMEOUT_FACTOR * median)
-            .max(MIN_SAMPLE_TIMEOUT)
+        self.sample_durations.get_timeout(node.get_time() - self.started_at).max(MIN_SAMPLE_TIMEOUT)
     }
 
     /// Returns the tally of each epoch, and the verified holders that count. `get_passed_response` says how a candidate

@@ -36,10 +36,9 @@ impl Protocol {
         if !needs_dials && !saver.needs_visits() {
             return;
         }
-        let sampled_connections = saver.list_sampled_connections(peering, fetcher);
+        let states = saver.list_visit_states(node, peering, fetcher);
         let get_state = |connection| {
-            let is_sampled = sampled_connections.contains(&connection);
-            let state = if is_sampled { VisitState::Finished } else { VisitState::Awaited };
+            let state = states.get(&connection).copied().unwrap_or(VisitState::Awaited);
             needs().map(|needs| needs.get_state(connection)).fold(state, VisitState::max)
         };
         let progress = peering.poll_tour(now, get_state, actions);

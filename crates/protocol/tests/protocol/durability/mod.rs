@@ -4,6 +4,7 @@ mod alarms;
 mod consumers;
 mod copied_shards;
 mod copied_slices;
+mod deliveries;
 mod drain;
 mod drain_custody;
 mod drain_successors;

@@ -44,6 +44,8 @@ pub enum Behavior {
     WithholdsBodies,
     /// It has copied a slice that differs in a few bits, which show only in the droplet hashes.
     ForgedCopy,
+    /// It answers a request for a whole droplet with that behavior, and all others honestly.
+    OnlySamples(&'static Behavior),
 }
 
 pub struct Network {
@@ -276,6 +278,10 @@ impl Network {
         Outcome::ChainChanged { tip: self.stored.tip, sealed: self.stored.epochs.clone() }
     }
 
+    pub fn count_droplet_requests(&self) -> usize {
+        self.requests.iter().filter(|request| matches!(request, Request::Droplet { .. })).count()
+    }
+
     pub fn get_status(&self) -> Status {
         self.protocol.get_status(get_clocks(self.elapsed))
     }
@@ -367,13 +373,17 @@ impl Network {
     fn answer_request(&mut self, connection: ConnectionId, id: RequestId, request: Request) {
         let create_data = |byte| Message::Data { id, payload: vec![byte; SYMBOL_BYTES as usize].into() };
         let create_refusal = |refusal| Message::Control(Control::Refuse { id, refusal });
-        if matches!(self.behaviors[&connection], Behavior::Dripping | Behavior::Slow) {
+        let behavior = match self.behaviors[&connection] {
+            Behavior::OnlySamples(&behavior) if matches!(request, Request::Droplet { .. }) => behavior,
+            behavior => behavior,
+        };
+        if matches!(behavior, Behavior::Dripping | Behavior::Slow) {
             self.delayed_events.extend((1..SYMBOL_BYTES).map(|received_bytes| {
                 let due_at = self.elapsed + STEP + Duration::from_millis(250 * (received_bytes - 1));
                 (due_at, Event::DataProgress { connection, id, received_bytes })
             }));
         }
-        let (delay, message) = match (self.behaviors[&connection], &request) {
+        let (delay, message) = match (behavior, &request) {
             (Behavior::Silent | Behavior::Dripping, _) => (Duration::from_hours(1), create_data(0)),
             (Behavior::Slow, _) => (Duration::from_millis(250 * SYMBOL_BYTES), create_data(0)),
             (Behavior::Late(delay), _) => (delay, create_data(0)),
@@ -393,7 +403,7 @@ impl Network {
                 &Request::Droplet { epoch, .. } | &Request::DropletRange { epoch, .. },
             ) if epoch == withheld_epoch => (STEP, create_refusal(Refusal::Unavailable)),
             (
-                Behavior::Honest | Behavior::Loaded | Behavior::WithholdsBodies | Behavior::WithholdsEpoch(_),
+                Behavior::Honest | Behavior::Loaded | Behavior::WithholdsBodies | Behavior::WithholdsEpoch(_) | Behavior::OnlySamples(_),
                 _,
             ) => (STEP, create_data(0)),
         };

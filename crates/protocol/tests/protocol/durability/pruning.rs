@@ -25,14 +25,15 @@ fn the_last_required_holder_makes_a_node_prune() {
     assert!(network.requests.is_empty(), "{:?}", network.requests);
     network.add_holders(5..6, Honest).run_for(1);
     assert_eq!((&network.pruned_epochs[..], network.get_status().saved_height), (&[0][..], Some(1)));
-    assert_eq!(network.run_for(5).requests.len(), 6);
+    assert_eq!((network.run_for(5).requests.len(), network.count_droplet_requests()), (2 * 6, 6));
 }
 
 #[test]
 fn samples_are_256_bytes_at_random_locations() {
     let mut network = create_raw_holder();
     let (mut slots, mut offsets) = (BTreeSet::new(), BTreeSet::new());
-    for request in &network.add_holders(0..12, Honest).run_for(2).requests {
+    let requests = network.add_holders(0..12, Honest).run_for(2).requests.iter();
+    for request in requests.filter(|request| !matches!(request, Request::Droplet { .. })) {
         let Request::DropletRange { droplet, range, .. } = request else { panic!("{request:?}") };
         assert!(range.end == range.start + 256 && range.end <= SYMBOL_BYTES, "{range:?}");
         slots.insert(droplet.slot);

@@ -14,7 +14,7 @@ const REQUIRED_SLICE_COUNT: u32 = 80;
 const MAX_SOCKET_COUNT: usize = 64;
 
 /// Returns a node with `epoch_count` raw epochs, and one peer that reports the others.
-fn create_raw_holder(epoch_count: u64) -> Network {
+pub fn create_raw_holder(epoch_count: u64) -> Network {
     let inventory = Inventory {
         slice_epochs: create_set(0..epoch_count),
         ..create_inventory(0..epoch_count * BLOCKS_PER_EPOCH)

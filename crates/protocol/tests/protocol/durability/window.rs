@@ -41,16 +41,14 @@ fn add_window_holders(network: &mut Network, slices: Range<u32>, behavior: Behav
     network
 }
 
-fn count_droplet_requests(network: &Network) -> usize {
-    network.requests.iter().filter(|request| matches!(request, Request::Droplet { .. })).count()
-}
-
 #[test]
 fn window_takes_no_proof_until_it_is_full_and_then_loses_a_third() {
     for (first_epoch, expected_epochs) in [(71, 0..0), (70, 70..80), (65, 65..80)] {
         let mut network = create_follower(first_epoch..EPOCH_COUNT);
         let status = network.add_holders(0..6, Honest).run_for(4).get_status();
-        assert_eq!(network.requests.len(), 6 * expected_epochs.clone().count());
+        let droplet_count = if expected_epochs.is_empty() { 0 } else { 6 };
+        assert_eq!(network.count_droplet_requests(), droplet_count);
+        assert_eq!(network.requests.len(), 6 * expected_epochs.clone().count() + droplet_count);
         assert_eq!(network.pruned_epochs, Vec::from_iter(expected_epochs));
         assert_eq!((status.unsaved_epoch_count, status.tail_alarm), (0, None));
     }
@@ -137,7 +135,7 @@ fn returning_node_fetches_from_the_windows_that_most_of_its_peers_offer() {
         add_window_holders(&mut network, 0..window_holder_count, Honest)
             .add_holders(window_holder_count..9, Honest);
         assert_eq!(network.run_for(10).get_status().missing_slice_count, 0);
-        assert_eq!(count_droplet_requests(&network) > 0, expects_droplets);
+        assert_eq!(network.count_droplet_requests() > 0, expects_droplets);
     }
 }
 

@@ -1,0 +1,88 @@
+//! Holders that answer samples count only once they have sent a whole droplet.
+
+use std::time::Duration;
+
+use cistern_protocol::*;
+
+use super::network::Behavior::{self, *};
+use super::network::*;
+use super::visits::{add_listeners, create_raw_holder};
+
+const WITHHOLDING_BEHAVIORS: [Behavior; 5] = [
+    OnlySamples(&Silent),
+    OnlySamples(&Busy),
+    OnlySamples(&Dripping),
+    OnlySamples(&Corrupt),
+    OnlySamples(&WithholdsEpoch(0)),
+];
+
+fn create_network(inventory: Inventory) -> Network {
+    let mut network = Network::new(1, inventory);
+    network.answers_pings = true;
+    network
+}
+
+#[test]
+fn holders_that_answer_only_samples_neither_prove_an_epoch_nor_prevent_its_proof() {
+    for behavior in WITHHOLDING_BEHAVIORS {
+        let mut network = create_network(create_inventory(0..2));
+        let status = network.add_holders(0..3, behavior).add_holders(3..8, Honest).run_for(100).get_status();
+        assert_eq!((&network.pruned_epochs[..], status.saved_height), (&[][..], None), "{behavior:?}");
+        assert_eq!(status.peering.banned_peer_count, if behavior == OnlySamples(&Corrupt) { 3 } else { 0 });
+        assert_eq!(network.add_holders(8..9, Honest).run_for(10).pruned_epochs, [0], "{behavior:?}");
+    }
+}
+
+#[test]
+fn holders_that_answer_only_samples_do_not_release_an_archive() {
+    for behavior in WITHHOLDING_BEHAVIORS {
+        let mut network = create_network(Inventory::default());
+        network.protocol.challenge_archived_epochs(0..1);
+        network.add_holders(0..3, behavior).add_holders(3..8, Honest).run_for(15);
+        assert_eq!(network.protocol.get_challenge_progress().confirmed_slice_count, 5, "{behavior:?}");
+        assert!(network.inventory.saved_epochs.is_empty(), "{behavior:?}");
+        network.add_holders(8..9, Honest).run_for(2);
+        assert_eq!(network.inventory.saved_epochs, create_set(0..1), "{behavior:?}");
+    }
+}
+
+#[test]
+fn a_third_that_answers_only_samples_only_delays_the_visits() {
+    for behavior in WITHHOLDING_BEHAVIORS {
+        let mut network = create_raw_holder(1);
+        add_listeners(add_listeners(&mut network, 1..85, Honest), 85..128, behavior).run_for(20);
+        assert_eq!(network.pruned_epochs, [0], "{behavior:?}");
+    }
+}
+
+#[test]
+fn visits_wait_for_droplets_that_a_slow_link_delays() {
+    const DELAY: Duration = Duration::from_secs(12);
+    let mut network = create_raw_holder(1);
+    add_listeners(&mut network, 1..128, OnlySamples(&Late(DELAY))).run_for(120);
+    assert_eq!(network.pruned_epochs, [0]);
+}
+
+#[test]
+fn one_droplet_of_each_holder_counts_for_all_epochs() {
+    let mut network = create_raw_holder(40);
+    network.add_holders(1..80, Honest).run_for(5);
+    assert_eq!((network.pruned_epochs.len(), network.count_droplet_requests()), (40, 80));
+}
+
+#[test]
+fn a_droplet_counts_for_ten_minutes() {
+    for (pause_s, is_proof_expected) in [(500, true), (700, false)] {
+        let mut network = Network::with_config(2, Inventory::default(), |config| {
+            // A node with a stale tip replaces its peers.
+            config.block_interval_ms = 3_600_000
+        });
+        network.answers_pings = true;
+        network.protocol.challenge_archived_epochs(0..1);
+        network.add_holders(0..6, Honest).run_for(pause_s);
+        network.behaviors.values_mut().for_each(|behavior| *behavior = OnlySamples(&Busy));
+        network.protocol.challenge_archived_epochs(1..2);
+        let expected_epochs = create_set(0..1 + u64::from(is_proof_expected));
+        assert_eq!(network.run_for(10).inventory.saved_epochs, expected_epochs, "{pause_s}");
+    }
+}

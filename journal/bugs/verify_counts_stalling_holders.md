@@ -1,0 +1,44 @@
+# Holders that withhold droplets released an archive
+
+- **Found by:** a model that did the operator's tasks by the manual, and [recorded](../manual-details.md#what-the-run-found) that the verdicts disagree.
+- **How it showed:** with 157 honest holders and 55 that answer samples but no request for a droplet, `verify --archive` exited 0 and full
+  nodes pruned, while audits said `at risk`. The manual said both "delete" and "keep".
+- **Cause:** a challenge sent only requests that no rebuild sends. It showed that a holder has its slice, and not that anyone can get it.
+- **Fix:** a holder counts only with a *delivery* (`deliveries.rs`): the whole droplet of one of its samples, asked for as a rebuild asks, and
+  compared with the bodies, or by `verify --network` with the manifest. A delivery counts for all challenges that start within 10 minutes, and so does a droplet of a rebuild.
+  Prunes, drains and both forms of `verify` share this code. The protocol is unchanged.
+- **Tests:** those of `durability/deliveries.rs`; `checks/regressions/verify_counts_stalling_holders.py`.
+
+## What the loss bound needs
+
+It needs 60% of the counted holders to stay and be honest. 157 of 212 are 74%, so the bound held in that network, and its history could be
+rebuilt. But the operator had only 14% left to lose instead of 40%, and nothing limited the share of such holders: 200 of them gave exit 0 too.
+
+No challenge can exclude a liar that serves until the deletion and stops then. That one counts toward the 40%, whatever is asked. What a challenge can
+ensure is that it counts no holder that an audit or a rebuild at the same time would find useless. The verdicts then agree.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Keep the rule, and say that exit 0 suffices | Not built: true within the threat model, but it releases an archive that nobody can rebuild once most holders stall. |
+| Run an audit after `verify` | Not built: it leaves the prunes as they are, and it checks one epoch's holders, not those that were counted. |
+| A whole droplet for each epoch | Not built: 20 to 26% of history, or 3 TB for an archive of 14 TB. |
+| A droplet from 32 random holders, and from all if one fails | Not built: it misses 10 stalling holders in a fifth of the tries, retries add up, and any real network has one that fails. |
+| Compare only a secret range of the droplet | Not built: a holder that flips one bit passes. |
+| Hash each droplet on arrival, and keep no payload | Not built: the true hashes come from unverified reads, so a mismatch proves no lie. |
+| Ask for the droplet after the sample has arrived | Built. It added a round trip and a poll to each visit, and three tests missed their times. |
+| **One droplet for each holder, asked for together with its sample** | Chosen. A retry waits for the sample. |
+
+Liars cannot veto. Holders that were never asked go first, a transfer gives up its turn after 5 s or four times the median, and the proof
+ends as soon as enough holders have delivered.
+
+## Cost
+
+- **Download:** 200 to 265 droplets, or 53 to 70 MB with default epochs, for each proof that follows a pause of 10 minutes. That is computed.
+  A node with a full raw window proves every 2 hours, which adds about 2% to its download. A node without one, and one to which a ledger posts, adds 20 to 26%.
+  The dialable holders upload it.
+- **Time:** those bytes take 6 s at 100 Mbit/s. A link under about 1 Mbit/s cannot finish within a challenge's 10 minutes; the chain itself needs 3.2.
+- **Memory:** droplets wait for their check in a 32nd of the decode budget, at least 4 MiB, and the check takes as much again.
+  Each check passes over the epoch once, so a proof makes about 3 passes at a memory limit of 1 GiB, and 13 to 30 at the least limit.
+- **Availability:** a holder that is too busy to send a droplet no longer counts, so prunes wait longer during an overload.
