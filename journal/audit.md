@@ -55,7 +55,8 @@ one, and is never used to delete data.
 
 A crowd of newcomers makes honest holders refuse as busy. Counting them as missing would start repairs when the
 network can least serve them. Counting them as live would let a liar pass by refusing. An audit therefore leaves them
-out, and is discarded if they outnumber the holders that passed, which a third of the peers cannot cause.
+out. If they outnumber the holders that passed, which a third of the peers cannot cause, it
+[counts only for the verdict and the alarm](bugs/stalled_holders_stay_safe.md).
 
 ## As built: thresholds and verdicts
 
@@ -77,7 +78,7 @@ node counts its own slice, as its peers do.
 | --- | --- |
 | safe | Enough holders passed the latest audit. An alarm may still warn of a thin margin. |
 | at risk | Too few holders exist, or too few passed three audits in a row. |
-| not checked yet | No audit has been conclusive since the start. `cistern coverage --audit` runs one. |
+| not checked yet | No audit has ended since the start, or too few holders answered the latest. `cistern coverage --audit` runs one. |
 
 ## Holders that leave during an audit
 

@@ -63,7 +63,7 @@ fn run_audit(client: &ClientOptions, epoch: Option<u64>) -> Result<()> {
     }
     ensure!(
         fetch_audit_time(client)? != previous_time,
-        "the audit ended with no result: most holders were busy, or the node had a local error"
+        "the audit ended with no result, since the node had a local error"
     );
     Ok(())
 }

@@ -51,8 +51,9 @@ pub fn check_network(
                 if !tracker.has_given_up() {
                     let batch = start..end_epoch.min(start + BATCH_EPOCH_COUNT);
                     let mut hashes = DropletHashes::new();
-                    let check =
-                        |epoch, layout, samples: &[Sample]| check_samples(&store, &mut hashes, epoch, layout, samples);
+                    let check = |epoch, layout, samples: &[Sample]| {
+                        check_samples(&store, &mut hashes, epoch, layout, samples)
+                    };
                     challenger.prove_epochs(batch, &mut tracker, check).await?;
                 }
             }

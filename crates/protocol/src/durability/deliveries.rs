@@ -104,8 +104,10 @@ impl Deliveries {
                     claims.find_map(|claim| challenge.find_requested_droplet(&claim.request))
                 })
             };
-            if let Some(claim) = iter_claims().find(|claim| matches!(claim.request, Request::Droplet { .. })) {
-                let attempt = attempt.filter(|attempt| claim.is_live() && now < attempt.requested_at + timeout);
+            if let Some(claim) = iter_claims().find(|claim| matches!(claim.request, Request::Droplet { .. }))
+            {
+                let attempt =
+                    attempt.filter(|attempt| claim.is_live() && now < attempt.requested_at + timeout);
                 transfer_count += usize::from(attempt.is_some());
                 self.awaited_connections.extend(attempt.filter(|attempt| attempt.is_first).map(|_| source));
             } else if let Some((challenge, droplet)) = (challenges.clone())
@@ -128,12 +130,15 @@ impl Deliveries {
             if transfer_count + self.unchecked.len() >= max_count {
                 return self.is_buffer_full = self.unchecked.len() >= max_count / 2;
             }
-            let priority = if transfer_count < URGENT_TRANSFER_COUNT { Priority::Urgent } else { Priority::Bulk };
-            let need = Need::new(Requester::Saving, priority, Request::Droplet { epoch, droplet }, symbol_bytes);
+            let priority =
+                if transfer_count < URGENT_TRANSFER_COUNT { Priority::Urgent } else { Priority::Bulk };
+            let need =
+                Need::new(Requester::Saving, priority, Request::Droplet { epoch, droplet }, symbol_bytes);
             if fetcher.get_engine(node, actions).fetch_from(need, source).is_some() {
                 transfer_count += 1;
                 self.first_requested_at.get_or_insert(now);
-                self.attempts.insert(key, Attempt { epoch, requested_at: now, is_first: requested_at.is_none() });
+                self.attempts
+                    .insert(key, Attempt { epoch, requested_at: now, is_first: requested_at.is_none() });
             }
         }
     }

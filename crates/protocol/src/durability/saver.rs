@@ -133,10 +133,18 @@ impl Saver {
         node.config.get_saved_rule().count_holders(&self.list_holders(node, peering, fetcher, epoch))
     }
 
-    fn list_holders(&self, node: &NodeState, peering: &Peering, fetcher: &Fetcher, epoch: u64) -> Vec<Holder> {
+    fn list_holders(
+        &self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
+        epoch: u64,
+    ) -> Vec<Holder> {
         let verified = self.challenges.get(&epoch).map(|challenge| challenge.list_verified_holders(node));
         let verified = verified.unwrap_or_default();
-        self.tour.as_ref().map_or_else(Vec::new, |tour| tour.list_holders(node, peering, fetcher, epoch, &verified))
+        self.tour
+            .as_ref()
+            .map_or_else(Vec::new, |tour| tour.list_holders(node, peering, fetcher, epoch, &verified))
     }
 
     /// The first epochs, in their turn, that need a proof now and have no challenge.
@@ -202,12 +210,16 @@ impl Saver {
         pending: &PendingRequest,
         payload: Buffer,
     ) {
-        if let Request::DropletRange { epoch, .. } | Request::DropletSample { epoch, .. } | Request::Droplet { epoch, .. } = pending.request
+        if let Request::DropletRange { epoch, .. }
+        | Request::DropletSample { epoch, .. }
+        | Request::Droplet { epoch, .. } = pending.request
             && let Some((challenge, peer)) =
                 self.challenges.get_mut(&epoch).zip(fetcher.peers.get(pending.connection))
         {
             match pending.request {
-                Request::Droplet { .. } => self.deliveries.add_droplet(node, challenge, peer, pending, payload),
+                Request::Droplet { .. } => {
+                    self.deliveries.add_droplet(node, challenge, peer, pending, payload)
+                }
                 _ => challenge.add_sample(node, peering, peer, pending, payload),
             }
         }
@@ -264,7 +276,8 @@ impl Saver {
             }
         }
         // Those droplets may complete the proofs of the other epochs too.
-        let epochs = self.challenges.keys().copied().filter(|&other| other == epoch || !honest_senders.is_empty());
+        let epochs =
+            self.challenges.keys().copied().filter(|&other| other == epoch || !honest_senders.is_empty());
         let epochs = Vec::from_iter(epochs.filter(|epoch| !self.running_epochs.contains(epoch)));
         node.proofs.record_deliveries(node.now.monotonic, honest_senders.into_iter());
         epochs.into_iter().for_each(|epoch| self.prove_epoch(node, peering, fetcher, actions, epoch));
@@ -404,7 +417,8 @@ impl Saver {
             tour.review_growth(node, peering, fetcher);
         }
         let is_waiting = fetcher.requests.iter_claims(Requester::Saving).next().is_some();
-        let is_advancing = tour.is_advancing || !is_complete && !self.deliveries.awaited_connections.is_empty();
+        let is_advancing =
+            tour.is_advancing || !is_complete && !self.deliveries.awaited_connections.is_empty();
         for (&epoch, challenge) in &mut self.challenges {
             challenge.extend_timeout(if is_advancing {
                 elapsed.min(4 * POLL_INTERVAL)
@@ -416,7 +430,9 @@ impl Saver {
                 && (!is_waiting || now >= challenge.checked_at + SAMPLE_BATCH_DELAY);
             let is_overdue = now >= challenge.checked_at + CHALLENGE_TIMEOUT / 3;
             let is_blocking = self.deliveries.is_buffer_full && self.deliveries.has_droplets(epoch);
-            if !(is_complete || is_batch_due || is_overdue || is_blocking) || self.running_epochs.contains(&epoch) {
+            if !(is_complete || is_batch_due || is_overdue || is_blocking)
+                || self.running_epochs.contains(&epoch)
+            {
                 continue;
             }
             let is_hashing = self.hashing_job.is_none() && hashable_epochs.contains(&epoch);

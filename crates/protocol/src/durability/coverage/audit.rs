@@ -99,7 +99,8 @@ struct Candidate {
 impl Candidate {
     /// Whether its droplet is on time, arriving or being verified, within `timeout` of the request.
     fn has_live_attempt(&self, node: &NodeState, fetcher: &Fetcher, timeout: Duration) -> bool {
-        let is_live = |pending: &PendingRequest| node.get_time() < self.requested_at + timeout && pending.is_live();
+        let is_live =
+            |pending: &PendingRequest| node.get_time() < self.requested_at + timeout && pending.is_live();
         self.attempt.is_some_and(|(id, _)| fetcher.requests.get(id).is_none_or(is_live))
     }
 }

@@ -389,13 +389,18 @@ impl Coverage {
             |verdict| select_epochs(&result.tallies, |tally| tally.get_verdict(&coding) == verdict);
         let is_unknown = select_verdict(Verdict::Unknown).contains(&epoch);
         self.schedule.has_enough_claims = !select_verdict(Verdict::NotSaved).contains(&epoch);
+        let mut coded_tallies = result.tallies.clone();
+        let raw_epochs = node.local.get_complete_raw_epochs().union(&audit.raw_epochs);
+        raw_epochs.for_each(|epochs| coded_tallies.remove(epochs));
         // A third of the peers cannot cause this, but a crowd of newcomers can, and repair would add to it.
         if is_unknown && busy_holder_count > live_slice_count {
-            return tracing::info!(
-                epoch,
-                busy_holder_count,
-                "discarded an audit: most holders did not answer"
-            );
+            tracing::info!(epoch, busy_holder_count, "most holders did not answer an audit");
+            // Loaded holders refuse a background audit, so it shows nothing.
+            if kind == AuditKind::Sampling && !audit.is_background {
+                (self.result, self.coded_tallies) = (Some(Arc::new(result)), coded_tallies);
+                self.report_unanswered_audit(node, fetcher, audit);
+            }
+            return;
         }
         if kind == AuditKind::Sampling || !is_unknown {
             self.audited_epoch_count = epoch_count;
@@ -405,17 +410,14 @@ impl Coverage {
             let has_enough_claims = is_unknown
                 || result.tallies.get(&epoch).is_some_and(|tally| tally.claimed_count >= alarm_count);
             let has_shortfall = has_enough_claims && live_slice_count < alarm_count;
-            self.schedule.record_shortfall(node, fetcher, has_shortfall, audit);
+            self.schedule.record_shortfall(node, fetcher, has_shortfall, true, audit);
         }
-        let is_shortfall_persistent = self.schedule.is_shortfall_persistent(node.get_time());
+        let is_shortfall_persistent = self.schedule.is_answered_shortfall_persistent(node.get_time());
         node.proofs.unsaved_epochs = select_verdict(Verdict::NotSaved);
         if is_shortfall_persistent {
             node.proofs.unsaved_epochs.extend(select_verdict(Verdict::Unknown));
         }
         let had_alarm = self.describe_alarm(node).is_some();
-        let mut coded_tallies = result.tallies.clone();
-        let raw_epochs = node.local.get_complete_raw_epochs().union(&audit.raw_epochs);
-        raw_epochs.for_each(|epochs| coded_tallies.remove(epochs));
         let low_tallies = coded_tallies.clone().into_iter().filter(|(_, tally)| match kind {
             AuditKind::Sampling => is_coverage_low(&coding, tally, is_shortfall_persistent),
             AuditKind::Census => tally.get_verdict(&coding) == Verdict::NotSaved,
@@ -424,7 +426,7 @@ impl Coverage {
         // Claims raise no alarm, but neither do they end one that samples have raised.
         let sampled_alarm = self.alarm.take_if(|(_, kind)| had_alarm && *kind == AuditKind::Sampling);
         let mut is_inconclusive = false;
-        let (tallies, alarm_kind) = self.alarm.insert(match sampled_alarm {
+        self.alarm = Some(match sampled_alarm {
             Some(alarm) if kind == AuditKind::Census => alarm,
             Some((previous_tallies, _)) => {
                 let unverified_tallies = select_unverified(&coding, &coded_tallies, &previous_tallies);
@@ -434,11 +436,6 @@ impl Coverage {
             }
             None => (low_tallies, kind),
         });
-        self.schedule.recovery_slice_count =
-            find_lowest_coded(node, tallies).map(|(_, tally)| match alarm_kind {
-                AuditKind::Sampling => tally.get_required_count(&coding).max(get_alarm_slice_count(&coding)),
-                AuditKind::Census => tally.get_required_count(&coding),
-            });
         self.is_limited_by_subnet_cap =
             is_limited_by_subnet_cap(node, peering, fetcher, epoch, audit.get_visited_claims().clone());
         // Peers' repair droplets do not count here, since liars and release 0.2.0 mint them for unsaved history too.
@@ -470,7 +467,38 @@ impl Coverage {
                 );
             }
             (self.result, self.coded_tallies) = (Some(Arc::new(result)), coded_tallies);
+            self.report_persistent_shortfall(node);
         }
+        self.publish_alarm(node, had_alarm);
+    }
+
+    /// Takes the latest result, in which most holders did not answer. It changes only the verdict and the alarm.
+    fn report_unanswered_audit(&mut self, node: &NodeState, fetcher: &mut Fetcher, audit: &Audit) {
+        let had_alarm = self.describe_alarm(node).is_some();
+        self.schedule.record_shortfall(node, fetcher, true, false, audit);
+        self.report_persistent_shortfall(node);
+        self.publish_alarm(node, had_alarm);
+    }
+
+    /// Adds the epochs with too few verified slices in the latest result to the alarm, if earlier audits agree.
+    fn report_persistent_shortfall(&mut self, node: &NodeState) {
+        if self.schedule.is_shortfall_persistent(node.get_time()) {
+            let mut tallies = self.alarm.take().map(|(tallies, _)| tallies).unwrap_or_default();
+            tallies.extend(select_low_tallies(&node.config.coding, &self.coded_tallies));
+            self.alarm = Some((tallies, AuditKind::Sampling));
+        }
+    }
+
+    /// Logs the alarm, and tells the schedule how many slices would end it.
+    fn publish_alarm(&mut self, node: &NodeState, had_alarm: bool) {
+        let coding = &node.config.coding;
+        self.schedule.recovery_slice_count = self.alarm.as_ref().and_then(|(tallies, kind)| {
+            let required_count = find_lowest_coded(node, tallies)?.1.get_required_count(coding);
+            Some(match kind {
+                AuditKind::Sampling => required_count.max(get_alarm_slice_count(coding)),
+                AuditKind::Census => required_count,
+            })
+        });
         match self.describe_alarm(node) {
             Some(alarm) => tracing::warn!("coverage alarm: {alarm}"),
             None if had_alarm => tracing::info!("the coverage alarm has ended"),
@@ -553,9 +581,14 @@ impl Coverage {
         let alarm_tally = self.alarm.as_ref().and_then(|(tallies, _)| find_lowest_coded(node, tallies));
         // Where every epoch is raw, the audited one shows whether the network could save it.
         let audited_tally = self.result.as_ref().and_then(|result| result.tallies.get(&result.summary.epoch));
-        let tally =
-            alarm_tally.or(self.find_lowest_epoch(node)).map(|(_, tally)| tally).or(audited_tally.copied());
-        match tally.map(|tally| tally.get_verdict(&node.config.coding)) {
+        let tallies =
+            [alarm_tally, self.find_lowest_epoch(node)].into_iter().flatten().map(|(_, tally)| tally);
+        let get_verdict = |tally: Tally| tally.get_verdict(&node.config.coding);
+        // The alarm may be older than the latest audit, and then show only a thin margin.
+        let verdict = tallies
+            .map(get_verdict)
+            .reduce(|alarm, latest| if alarm == Verdict::Saved { latest } else { alarm });
+        match verdict.or(audited_tally.copied().map(get_verdict)) {
             Some(Verdict::Saved) => CoverageVerdict::Safe,
             Some(Verdict::NotSaved) => CoverageVerdict::AtRisk,
             Some(Verdict::Unknown) if self.schedule.is_shortfall_persistent(node.get_time()) => {
@@ -584,10 +617,14 @@ impl Coverage {
     }
 }
 
-/// The `tallies` with too few verified slices to end an alarm, for the epochs of `alarm_tallies`.
+/// The `tallies` with too few verified slices to end an alarm.
+fn select_low_tallies(coding: &CodingParameters, tallies: &Tallies) -> Tallies {
+    tallies.clone().into_iter().filter(|(_, tally)| is_coverage_low(coding, tally, true)).collect()
+}
+
+/// Those of [`select_low_tallies`] for the epochs of `alarm_tallies`.
 fn select_unverified(coding: &CodingParameters, tallies: &Tallies, alarm_tallies: &Tallies) -> Tallies {
-    let unverified = tallies.clone().into_iter().filter(|(_, tally)| is_coverage_low(coding, tally, true));
-    let mut unverified: Tallies = unverified.collect();
+    let mut unverified = select_low_tallies(coding, tallies);
     alarm_tallies.gaps(&(0..u64::MAX)).for_each(|epochs| unverified.remove(epochs));
     unverified
 }

@@ -51,6 +51,26 @@ pub(super) enum AuditKind {
     Census,
 }
 
+/// Consecutive audits that verified fewer slices than the alarm's threshold.
+#[derive(Debug, Default)]
+struct Shortfall {
+    /// The start of the first.
+    since: Option<Duration>,
+    audit_count: u8,
+}
+
+impl Shortfall {
+    fn add_audit(&mut self, audit: &Audit) {
+        self.since.get_or_insert(audit.started_at);
+        self.audit_count = self.audit_count.saturating_add(1);
+    }
+
+    fn is_persistent(&self, now: Duration) -> bool {
+        self.audit_count >= PERSISTENT_SHORTFALL_COUNT
+            && self.since.is_some_and(|since| now >= since + MIN_SHORTFALL_DURATION)
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct AuditSchedule {
     /// `Duration::MAX` once an audit of either kind has covered the unconfirmed epochs.
@@ -62,9 +82,10 @@ pub(super) struct AuditSchedule {
     early_at: Option<Duration>,
     /// The audits that have ended since one last confirmed an epoch, or none was needed.
     attempt_count: u8,
-    /// The consecutive audits that verified fewer slices than the alarm's threshold, although most holders answered.
-    /// It holds the start of the first, and their number.
-    shortfall: Option<(Duration, u8)>,
+    /// The one that the verdict and the alarm report.
+    shortfall: Shortfall,
+    /// The part of it in which most holders answered. Only that makes the node repair or fetch.
+    answered_shortfall: Shortfall,
     /// While the alarm is raised: the distinct slices that would end it.
     pub(super) recovery_slice_count: Option<u32>,
     /// When to audit because the known peers claim that many.
@@ -85,7 +106,8 @@ impl AuditSchedule {
             audit_timeout: MIN_AUDIT_TIMEOUT,
             early_at: None,
             attempt_count: 0,
-            shortfall: None,
+            shortfall: Shortfall::default(),
+            answered_shortfall: Shortfall::default(),
             recovery_slice_count: None,
             recovery_at: None,
             is_recovery_pending: false,
@@ -153,9 +175,11 @@ impl AuditSchedule {
     }
 
     pub(super) fn is_shortfall_persistent(&self, now: Duration) -> bool {
-        self.shortfall.is_some_and(|(since, audit_count)| {
-            audit_count >= PERSISTENT_SHORTFALL_COUNT && now >= since + MIN_SHORTFALL_DURATION
-        })
+        self.shortfall.is_persistent(now)
+    }
+
+    pub(super) fn is_answered_shortfall_persistent(&self, now: Duration) -> bool {
+        self.answered_shortfall.is_persistent(now)
     }
 
     /// Takes the result of a sampling audit. Loaded holders refuse a background one, so it shows no shortfall.
@@ -164,10 +188,11 @@ impl AuditSchedule {
         node: &NodeState,
         fetcher: &mut Fetcher,
         has_shortfall: bool,
+        is_answered: bool,
         audit: &Audit,
     ) {
         if !has_shortfall {
-            return self.shortfall = None;
+            return (self.shortfall, self.answered_shortfall) = Default::default();
         }
         // A slow local link ends an audit before it has asked every holder. Liars can prolong one too, so it refutes
         // no earlier shortfall.
@@ -179,10 +204,12 @@ impl AuditSchedule {
             return;
         }
         if !audit.is_background {
-            let (_, audit_count) = self.shortfall.get_or_insert((audit.started_at, 0));
-            *audit_count = audit_count.saturating_add(1);
+            self.shortfall.add_audit(audit);
+            if is_answered {
+                self.answered_shortfall.add_audit(audit);
+            }
         }
-        if self.shortfall.is_none_or(|(_, audit_count)| audit_count < PERSISTENT_SHORTFALL_COUNT) {
+        if self.answered_shortfall.audit_count < PERSISTENT_SHORTFALL_COUNT {
             self.expedite_periodic_audit(node, fetcher);
         }
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use cistern_protocol::coverage::{CoverageStatus, CoverageVerdict};
 use cistern_protocol::{Announcement, DialFailure, Event, Inventory, StreamId};
 
-use super::network::Behavior::*;
+use super::network::Behavior::{self, *};
 use super::network::*;
 use super::reached_peers::add_advertised_peer;
 use crate::common::{STEP, create_stored_state, list_peer_handshake_events, receive_announcement};
@@ -375,4 +375,58 @@ fn only_verified_holders_end_an_alarm() {
         let coverage = run_audit(network.add_holders(9..12, Honest));
         assert_eq!((coverage.coverage_alarm, coverage.live_slice_count), (None, Some(8)), "{behavior:?}");
     }
+}
+
+/// Returns a node with one good audit of 12 holders, of which the last `count` then have `behavior`.
+fn stall_holders(count: usize, behavior: Behavior) -> Network {
+    let mut network = create_auditor(MIN_SAVED_SLICES);
+    let coverage = run_audit(network.add_holders(0..12, Honest));
+    assert_eq!((coverage.coverage_verdict, coverage.coverage_alarm), (CoverageVerdict::Safe, None));
+    network.behaviors.values_mut().rev().take(count).for_each(|holder| *holder = behavior);
+    network
+}
+
+#[test]
+fn audits_that_most_holders_do_not_answer_end_the_safe_verdict_and_start_no_repair() {
+    for behavior in [Busy, Dripping] {
+        let mut network = stall_holders(9, behavior);
+        for expected in [CoverageVerdict::NotChecked, CoverageVerdict::NotChecked, CoverageVerdict::AtRisk] {
+            let coverage = run_audit(network.run_for(90));
+            assert_eq!(
+                (coverage.coverage_verdict, coverage.coverage_alarm.is_some(), coverage.live_slice_count),
+                (expected, expected == CoverageVerdict::AtRisk, Some(3)),
+                "{behavior:?}"
+            );
+        }
+        assert_eq!(network.run_for(300).repair_count, 0, "{behavior:?}");
+        let coverage = run_audit(network.add_holders(12..18, Honest));
+        assert_eq!((coverage.coverage_verdict, coverage.coverage_alarm), (CoverageVerdict::Safe, None));
+    }
+    // Holders that are proven to be lost do start one.
+    let mut network = stall_holders(9, Corrupt);
+    run_audit(&mut network);
+    assert_eq!(network.run_for(300).repair_count, 1);
+}
+
+#[test]
+fn answered_and_unanswered_audits_add_up_to_an_alarm() {
+    let mut network = stall_holders(7, Busy);
+    for (audit_index, corrupt_count) in [0, 0, 3].into_iter().enumerate() {
+        // With those banned, the holders that pass outnumber the busy ones.
+        network.behaviors.values_mut().rev().take(corrupt_count).for_each(|holder| *holder = Corrupt);
+        network.protocol.request_audit(None);
+        let coverage = network.run_for(100).get_status().coverage;
+        let is_reported =
+            (coverage.coverage_verdict == CoverageVerdict::AtRisk, coverage.coverage_alarm.is_some());
+        assert_eq!(is_reported, (audit_index == 2, audit_index == 2));
+    }
+}
+
+#[test]
+fn alarm_of_a_thin_margin_does_not_keep_the_verdict_safe() {
+    let mut network = create_auditor(MIN_SAVED_SLICES);
+    let coverage = run_audit(network.add_holders(0..7, Honest));
+    assert_eq!((coverage.coverage_verdict, coverage.coverage_alarm.is_some()), (CoverageVerdict::Safe, true));
+    network.behaviors.values_mut().skip(1).for_each(|holder| *holder = Busy);
+    assert_eq!(run_audit(&mut network).coverage_verdict, CoverageVerdict::NotChecked);
 }

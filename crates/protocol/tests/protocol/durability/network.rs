@@ -61,6 +61,8 @@ pub struct Network {
     pub is_disk_limited: bool,
     pub disconnect_count: u32,
     pub spilled_symbol_count: u32,
+    /// The jobs that store repair droplets. None ends.
+    pub repair_count: u32,
     /// The epochs for which a decoder on disk was requested. None opens.
     pub disk_epochs: Vec<u64>,
     /// The last one that the node sent to any peer.
@@ -148,6 +150,7 @@ impl Network {
             is_disk_limited: false,
             disconnect_count: 0,
             spilled_symbol_count: 0,
+            repair_count: 0,
             disk_epochs: Vec::new(),
             last_announcement: Announcement::default(),
             answers_pings: false,
@@ -403,7 +406,11 @@ impl Network {
                 &Request::Droplet { epoch, .. } | &Request::DropletRange { epoch, .. },
             ) if epoch == withheld_epoch => (STEP, create_refusal(Refusal::Unavailable)),
             (
-                Behavior::Honest | Behavior::Loaded | Behavior::WithholdsBodies | Behavior::WithholdsEpoch(_) | Behavior::OnlySamples(_),
+                Behavior::Honest
+                | Behavior::Loaded
+                | Behavior::WithholdsBodies
+                | Behavior::WithholdsEpoch(_)
+                | Behavior::OnlySamples(_),
                 _,
             ) => (STEP, create_data(0)),
         };
@@ -496,6 +503,10 @@ impl Network {
             }
             Job::Read(ReadJob::Spill { .. }) => {
                 self.spilled_symbol_count += 1;
+                return None;
+            }
+            Job::StoreRepairDroplets { .. } => {
+                self.repair_count += 1;
                 return None;
             }
             Job::OpenDiskDecoder { epoch, .. } => {
