@@ -9,10 +9,9 @@
   headers, certificates and shards. It is marked provisional, so it counts as no holder, and its manifest statements are ignored. A batch
   that crosses the fork still lowers the anchor.
 - **Cost:** up to one header request for each halving of the chain's length, per connection. False data of such a peer earns no ban, since
-  requests from before the verdict get it too, so the 33rd false response ends all requests.
+  requests from before the verdict get it too, so the 33rd false response ends all requests, or the third of a peer that had supplied nothing.
 - **Left:** the common blocks of the epoch that contains the fork, if the old nodes have pruned it, and the headers after the last
-  certificate below the fork. The operator posts those from a stream of an old node. If the validators have changed, a new directory without
-  headers cannot tell such a peer from a liar, and needs them from a node of the kept branch or from `import`.
+  certificate below the fork. The operator posts those from a stream of an old node.
 - **Tests:** `new_directory_gets_common_history_and_its_certificates_from_the_abandoned_branch`,
   `peer_of_a_cleared_branch_offers_only_the_epochs_below_the_fork`, `headers_of_an_abandoned_branch_lower_the_anchor_below_the_fork`,
   `checks/regressions/abandoned_branch_withholds_common_history.py`.

@@ -154,6 +154,13 @@ impl Fork {
         self.certifiers == Certifiers::Trusted && self.branch == Branch::New
     }
 
+    /// Returns the pin if the branch lacks it, and `store` lacks the headers that name the validators of the conflict. An
+    /// honest peer of an abandoned branch and a liar then send the same.
+    pub(crate) fn find_contradicted_pin(&self, ledger: &dyn Ledger, store: &Store) -> Option<BlockPin> {
+        let pin = store.get_highest_pin().filter(|_| allows_handovers(ledger))?;
+        (store.get_next_height()..=pin.height).contains(&self.held_block.height).then_some(pin)
+    }
+
     /// Whether retired validators certified the fork at or above `start_height`.
     pub(crate) fn has_retired_certifiers_from(&self, start_height: Option<u64>) -> bool {
         self.certifiers == Certifiers::Retired

@@ -143,6 +143,11 @@ pub enum RecordFault {
     )]
     Unlinked { anchor_height: u64 },
     #[error(
+        "the stored header of the pinned block {pin} is damaged, so the directory may be on another branch; import the \
+         damaged heights first, which `cistern verify` lists"
+    )]
+    UncheckedPin { pin: BlockPin },
+    #[error(
         "it or a later record is on another branch, which is not shown to contain block {pin}; the genesis file or \
          `cistern clear-fork` has pinned that block"
     )]
@@ -156,7 +161,7 @@ pub enum RecordFault {
 impl ImportError {
     /// Whether the inputs may be correct, and only end below a block that they must link to.
     pub(crate) fn is_unlinked(&self) -> bool {
-        matches!(self, Self::Record { cause, .. } if matches!(**cause, RecordFault::Unlinked { .. }))
+        matches!(self, Self::Record { cause, .. } if matches!(**cause, RecordFault::Unlinked { .. } | RecordFault::UncheckedPin { .. }))
     }
 }
 

@@ -35,6 +35,14 @@ pub(super) fn verify_submitted_headers(
         .get_end_cursor(intact_next_height)
         .filter(|cursor| (intact_next_height + 1..=cursor.next_height).contains(&batch.first_height));
     let follows_staged = staged_cursor.is_some();
+    if !follows_staged
+        && batch.first_height > intact_next_height
+        && context.store.find_unchecked_pin().is_some()
+    {
+        return Err(
+            ChainError::Gap { first_height: batch.first_height, next_height: intact_next_height }.into()
+        );
+    }
     let result = link_batch(context, batch).and_then(|linked_end| {
         let headers = match &staged_cursor {
             Some(cursor) => verify_batch(&*context.genesis.ledger, cursor, batch, |_| None)
@@ -119,7 +127,7 @@ fn check_no_fork(context: &Context, batch: &HeaderBatch) -> Result<(), BlockErro
     let (ledger, store) = (&*context.genesis.ledger, &*context.store);
     let Some(fork) = Fork::find(ledger, store, batch)? else { return Ok(()) };
     let common_end_height = fork.common_end_height;
-    Err(match fork.branch {
+    Err(match fork.find_contradicted_pin(ledger, store).map_or(fork.branch, Branch::Excluded) {
         Branch::Excluded(pin) => {
             tracing::info!("ignored a branch without the pinned block: {}", fork.conflict);
             BlockError::ClearedFork { pin, probe_height: None, common_end_height }

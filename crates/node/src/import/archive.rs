@@ -178,13 +178,13 @@ pub struct ArchiveReader<'a> {
     repeated_certificates: (Vec<(u64, Certificate)>, BTreeMap<u64, RecordLocation>),
     /// The records below an anchor, until later ones link them to it.
     deferred_group: RecordGroup,
-    /// The damaged heights whose records end the inputs without a certificate.
+    /// The heights of damaged or differing headers whose records end the inputs without a certificate.
     unrestored_heights: Option<Range<u64>>,
     /// The groups that were read ahead, and the fault that follows the last.
     spooled_groups: SpooledGroups,
     spooled_fault: Option<ImportError>,
-    /// The first uncertified record that differs from a stored header. It is an error unless a later input replaces it.
-    mismatch: Option<(u64, ImportError)>,
+    /// The uncertified records from the first that differs from a stored header, and the error if a certificate follows them.
+    mismatch: Option<(Range<u64>, ImportError)>,
     /// For the bodies of repeated blocks.
     pool: BufferPool,
     stop_flag: StopFlag,
@@ -293,7 +293,7 @@ impl<'a> ArchiveReader<'a> {
                 }
                 self.remove_uncertified_replacements(&mut group);
                 self.add_group(group)?;
-                return self.mismatch.take().map_or(Ok(false), |(_, error)| Err(error));
+                return self.leave_out_mismatch().map(|()| false);
             }
         };
         next_group
@@ -311,6 +311,17 @@ impl<'a> ArchiveReader<'a> {
             self.add_or_defer_group(group)?;
         }
         Ok(true)
+    }
+
+    /// Leaves out the uncertified blocks at the end of the inputs that the ledger has abandoned, as it would without the
+    /// stored headers. Inputs that continue no block of the chain are an error.
+    fn leave_out_mismatch(&mut self) -> Result<(), ImportError> {
+        let Some((heights, error)) = self.mismatch.take() else { return Ok(()) };
+        if !heights.start.checked_sub(1).is_some_and(|height| self.accepted_heights.contains(&height)) {
+            return Err(error);
+        }
+        self.unrestored_heights = Some(heights);
+        Ok(())
     }
 
     fn has_input(&self) -> bool {
@@ -450,12 +461,11 @@ impl<'a> ArchiveReader<'a> {
         let height = header.height;
         let pending_heights = self.verifier.get_uncertified_heights();
         match self.mismatch.take() {
-            Some((first_height, error)) if height > first_height && certificate.is_some() => {
-                return Err(error);
-            }
-            mismatch => self.mismatch = mismatch.filter(|entry| entry.0 != height),
+            Some((heights, error)) if height > heights.start && certificate.is_some() => return Err(error),
+            mismatch => self.mismatch = mismatch.filter(|entry| entry.0.start != height),
         }
-        if self.mismatch.as_ref().is_some_and(|entry| height > entry.0) {
+        if let Some((heights, _)) = self.mismatch.as_mut().filter(|entry| height > entry.0.start) {
+            heights.end = heights.end.max(height.saturating_add(1));
             return Ok(());
         }
         if height < pending_heights.start {
@@ -466,7 +476,7 @@ impl<'a> ArchiveReader<'a> {
                 if certificate.is_some() {
                     return Err(error);
                 }
-                self.mismatch = Some((height, error));
+                self.mismatch = Some((height..height + 1, error));
                 return Ok(());
             }
             let entry = certificate

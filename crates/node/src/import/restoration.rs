@@ -37,10 +37,12 @@ pub(super) fn describe_fork(fork: Fork, first_height: u64, location: &RecordLoca
 
 /// Returns the error for the record at `location`, which links to no anchor.
 pub(super) fn describe_unlinked_record(store: &Store, height: u64, location: &RecordLocation) -> ImportError {
-    location.describe_fault(
-        height,
-        RecordFault::Unlinked { anchor_height: store.find_anchor_height().unwrap_or(height) },
-    )
+    let anchor_height = store.find_anchor_height().unwrap_or(height);
+    let cause = match store.find_unchecked_pin().filter(|_| anchor_height < height) {
+        Some(pin) => RecordFault::UncheckedPin { pin },
+        None => RecordFault::Unlinked { anchor_height },
+    };
+    location.describe_fault(height, cause)
 }
 
 /// Applies [`Store::link_headers`] to `records`, each the parent of the next. Records that conflict link nothing: they may be

@@ -68,7 +68,9 @@ fn newcomer_stores_only_the_ancestors_of_the_pin() {
         offer_headers(&mut harness, branch, 0..800).unwrap();
         assert_eq!(harness.store.get_next_height(), 0);
     }
-    assert!(matches!(offer_headers(&mut harness, &fork, 769..BLOCK_COUNT), Err(JobError::Lie(_))));
+    // An honest peer of an abandoned branch sends the same, so this ends its requests without a ban.
+    let expected = JobError::ClearedConflict { probe_height: None, common_end_height: 0 };
+    assert_eq!(offer_headers(&mut harness, &fork, 769..BLOCK_COUNT), Err(expected));
     offer_headers(&mut harness, &fork, 0..BLOCK_COUNT).unwrap_err();
     for heights in [769..BLOCK_COUNT, 257..769] {
         offer_headers(&mut harness, &chain, heights.clone()).unwrap();
@@ -187,6 +189,28 @@ fn headers_of_an_abandoned_branch_lower_the_anchor_below_the_fork() {
     let [chain, fork] = [u64::MAX, 800].map(|fork_height| generate_chain(fork_height, Some(pin)));
     let mut harness = Harness::new(&chain.genesis);
     offer_headers(&mut harness, &chain, 800..810).unwrap();
-    offer_headers(&mut harness, &fork, 513..810).unwrap_err();
+    let expected = JobError::ClearedConflict { probe_height: None, common_end_height: 800 };
+    assert_eq!(offer_headers(&mut harness, &fork, 513..810), Err(expected));
     assert_eq!(harness.inventory.anchor_height, Some(512));
+}
+
+#[test]
+fn no_block_extends_a_chain_whose_header_at_a_new_pin_is_damaged() {
+    let pin = BlockPin { height: 600, id: generate_chain(u64::MAX, None).records[600].header.id };
+    for fork_height in [u64::MAX, 50] {
+        let (branch, directory) = (generate_chain(fork_height, Some(pin)), TempDir::new().unwrap());
+        import_range(&directory, &generate_chain(fork_height, None), 0..800).unwrap();
+        let path = directory.path().join("headers/0000000000.pack");
+        let mut bytes = fs::read(&path).unwrap();
+        *bytes.iter_mut().nth_back(1000).unwrap() ^= 1;
+        fs::write(path, bytes).unwrap();
+        let error = import_range(&directory, &branch, 800..810).unwrap_err();
+        assert!(error.to_string().contains("header of the pinned block 600:"), "{error}");
+        let mut harness = Harness::open(directory, &branch.genesis, u64::MAX);
+        let result = harness.submit_blocks(branch.encode_stream(800..810));
+        assert_eq!(result, Err(SubmitError::Gap { first_height: 800, next_height: 513 }));
+        let result = harness.submit_blocks(branch.encode_stream(513..810));
+        assert_eq!(result.ok(), (fork_height == u64::MAX).then_some(810));
+        assert_eq!(harness.store.get_next_height(), if fork_height == u64::MAX { 810 } else { 800 });
+    }
 }

@@ -420,6 +420,15 @@ fn abandoned_blocks_below_the_stored_tip_are_accepted_only_if_a_later_input_repl
 }
 
 #[test]
+fn abandoned_blocks_at_the_end_of_the_inputs_are_left_out_also_below_the_stored_tip() {
+    let importer = Importer::new();
+    importer.import_range(0..200).unwrap();
+    let streams = [importer.chain.encode_stream(0..100), Chain::generate(0, 1).encode_stream(100..105)];
+    let summary = importer.import_streams(&streams).unwrap();
+    assert_eq!((summary.uncertified_heights, summary.next_height), (100..105, 200));
+}
+
+#[test]
 fn assigned_slice_id_is_kept_before_the_first_slice() {
     let importer = Importer::new();
     importer.import_range(0..20).unwrap();

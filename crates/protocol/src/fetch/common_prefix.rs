@@ -4,10 +4,7 @@ use std::time::Duration;
 
 use cistern_ledger::CHECKPOINT_INTERVAL;
 
-use crate::wire::message::{Announcement, MAX_OUTSTANDING_REQUESTS};
-
-/// Requests that were sent before the fork was known get false responses without a lie.
-const MAX_FALSE_RESPONSE_COUNT: u32 = MAX_OUTSTANDING_REQUESTS;
+use crate::wire::message::Announcement;
 
 #[derive(Debug, Default)]
 pub(crate) struct CommonPrefix {
@@ -20,6 +17,8 @@ pub(crate) struct CommonPrefix {
     /// Whether the peer lacks a certificate just below the fork, so that a batch of those headers ends on its branch.
     pub(crate) lacks_last_certificate: bool,
     pub(crate) false_response_count: u32,
+    /// The requests that were sent before the fork was known get up to this many false responses without a lie.
+    pub(crate) max_false_response_count: u32,
     /// The peer's announcement before its restriction, and the ends of the heights and the epochs that it was restricted to.
     pub(crate) full_announcement: Option<Box<(Announcement, [u64; 2])>>,
 }
@@ -27,7 +26,7 @@ pub(crate) struct CommonPrefix {
 impl CommonPrefix {
     /// A fork excuses false data, so only this bounds what a liar can waste.
     pub(crate) fn is_exhausted(&self) -> bool {
-        self.false_response_count > MAX_FALSE_RESPONSE_COUNT
+        self.false_response_count > self.max_false_response_count
     }
 
     /// The end of the heights whose data the peer is asked for.

@@ -9,12 +9,16 @@ use super::local::LocalChain;
 use super::node::NodeState;
 use crate::fetch::Peer;
 use crate::wire::job::JobError;
-use crate::wire::message::{Announcement, JoinState};
+use crate::wire::message::{Announcement, JoinState, MAX_OUTSTANDING_REQUESTS};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The most requests at once to a peer without a verified response.
+const PROBATION_REQUEST_COUNT: u32 = 2;
 
 /// Takes the verdict on the headers of the conflicting `peer` from `first_height` on.
 pub(super) fn record_verdict(peer: &mut Peer, first_height: u64, result: &Result<(), JobError>) {
+    let request_count =
+        if peer.is_on_probation() { PROBATION_REQUEST_COUNT } else { MAX_OUTSTANDING_REQUESTS };
     let prefix = &mut peer.common_prefix;
     let is_probe = prefix.probe.is_some_and(|(height, _)| height == first_height);
     let end_height = match *result {
@@ -22,7 +26,9 @@ pub(super) fn record_verdict(peer: &mut Peer, first_height: u64, result: &Result
         Err(JobError::Local(_)) => return,
         Ok(()) if is_probe => first_height + 1,
         Err(JobError::ClearedConflict { common_end_height, .. }) => {
-            prefix.max_end_height.get_or_insert(u64::MAX);
+            if prefix.max_end_height.is_none() {
+                (prefix.max_end_height, prefix.max_false_response_count) = (Some(u64::MAX), request_count);
+            }
             prefix.lacks_last_certificate |= !is_probe && first_height < prefix.end_height;
             common_end_height
         }

@@ -167,9 +167,14 @@ impl Store {
                 .filter(|&height| height < linked_end)
                 .map(|height| BlockPin { height, id: get_id(height) }),
         );
+        self.remove_anchors_below(anchored.start);
+        let linked_end = if anchored_heights.contains(&(end_height - 1)) { linked_end } else { u64::MAX };
+        Ok(self.find_unchecked_pin().map_or(linked_end, |_| linked_end.min(self.get_next_height())))
+    }
+
+    fn remove_anchors_below(&self, height: u64) {
         let ancestor_ids = &mut self.hash_links.lock().ancestor_ids;
-        *ancestor_ids = ancestor_ids.split_off(&anchored.start);
-        Ok(if anchored_heights.contains(&(end_height - 1)) { linked_end } else { u64::MAX })
+        *ancestor_ids = ancestor_ids.split_off(&height);
     }
 
     /// Makes anchors of the headers in intact tip files beyond the chain. No input may have another copy of them.

@@ -60,6 +60,11 @@ impl Store {
         self.list_unlinked_pins().into_iter().max_by_key(|pin| pin.height)
     }
 
+    /// Returns an unlinked pin at or below the tip. Until its header is restored, the tip may be on an abandoned branch.
+    pub fn find_unchecked_pin(&self) -> Option<BlockPin> {
+        self.list_unlinked_pins().into_iter().find(|pin| pin.height < self.get_next_height())
+    }
+
     fn list_unlinked_pins(&self) -> Vec<BlockPin> {
         Vec::from_iter(self.iter_pins().filter(|pin| !self.hash_links.lock().linked_pins.contains(pin)))
     }
