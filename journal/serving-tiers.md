@@ -71,7 +71,7 @@ liar close the exemption. "Any posted body" would fill a thin follower's buffer 
 
 TCP controls congestion. The node only decides which responses start, so that the other requests can be ordered and cancelled.
 
-A client group's first copy of the newest 20 headers, and of their whole bodies under 16 KiB or from 256 KiB on, starts whenever the sockets accept it. Clients whose last
+A client group's first copy of the newest 20 headers, and of their whole bodies under 16 KiB or over 256 KiB, starts whenever the sockets accept it. Clients whose last
 response took over 1 s wait only for each other. Every other response needs an upload slot, and those up to 16 KiB have slots of
 their own. While the slots are full, four tiers divide them, and each also gets what the others leave:
 

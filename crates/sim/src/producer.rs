@@ -5,7 +5,7 @@ use cistern_scenario::random::{SeededRng, derive_rng};
 use rand::seq::IteratorRandom;
 
 use crate::node::Node;
-use crate::time::{MILLISECOND_NS, get_unix_ms};
+use crate::time::{MILLISECOND_NS, convert_to_ns, get_unix_ms};
 use crate::world::World;
 
 pub struct Producer {
@@ -31,11 +31,18 @@ impl Producer {
 
     /// Each submitter that is behind posts its blocks to one random node.
     pub fn submit_blocks(&mut self, world: &World, nodes: &mut [Node], now_ns: u64) {
+        if now_ns >= world.start_ns && now_ns - world.start_ns < convert_to_ns(world.options.ledger_outage_s)
+        {
+            return;
+        }
         let (chain, block_count) = (&world.chain, world.chain.blocks.get_block_count());
         // A joiner gets no block from the ledger before it is ready, since that would bypass what is measured.
         let can_receive_blocks = |node: &&mut Node| {
             let group = &world.plans[node.index].group;
-            node.is_up() && group.takes_posts() && (!group.is_joiner() || node.observer.ready_state.is_some())
+            node.is_up()
+                && group.takes_posts()
+                && world.options.fed_group.as_ref().is_none_or(|name| *name == group.name)
+                && (!group.is_joiner() || node.observer.ready_state.is_some())
         };
         for next_height in self.next_heights.iter_mut().filter(|height| **height < block_count) {
             let Some(node) = nodes.iter_mut().filter(can_receive_blocks).choose(&mut self.rng) else {

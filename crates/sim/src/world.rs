@@ -47,6 +47,14 @@ pub struct Options {
     #[arg(long, value_name = "N")]
     pub max_socket_count: Option<u64>,
 
+    /// Post live blocks only to the nodes of this group [default: all honest full nodes]
+    #[arg(long, value_name = "GROUP")]
+    pub fed_group: Option<String>,
+
+    /// Post no block in this many first seconds of the run, and then the backlog at once
+    #[arg(long, value_name = "SECONDS", default_value_t = 0.0)]
+    pub ledger_outage_s: f64,
+
     /// The resolution of time, which must divide 50. A longer tick runs faster and adds latency [default: 0.5]
     #[arg(long, value_name = "MS")]
     pub tick_ms: Option<f64>,
@@ -97,6 +105,12 @@ impl World {
             node_count <= MAX_NODE_COUNT,
             "the scenario has {node_count} nodes; the limit is {MAX_NODE_COUNT}"
         );
+        if let Some(name) = &options.fed_group {
+            ensure!(
+                scenario.groups.iter().any(|group| group.name == *name && group.takes_posts()),
+                "--fed-group {name} is no group of honest full nodes"
+            );
+        }
         let tick_ms = options.tick_ms.unwrap_or(DEFAULT_TICK_MS);
         let tick_ns = (tick_ms * MILLISECOND_NS as f64) as u64;
         ensure!(

@@ -96,12 +96,15 @@ fn false_symbols_and_false_offers_harm_no_honest_node() {
 
 #[test]
 fn returning_nodes_get_a_larger_share() {
-    let report = run_network(&[
-        write_joiners("newcomer", 20, "'empty'", "inbound = false"),
-        write_joiners("returning", 3, "{ behind = '6 MB' }", "inbound = false"),
-    ]);
+    let joiners = write_joiners("newcomer", 20, "'empty'", "inbound = false")
+        + &write_joiners("returning", 3, "{ behind = '6 MB' }", "inbound = false");
+    // One run varies by 15% with any change to the order of events.
+    let mut times_s = [0, 1, 2, 3, 4, 5, 6, 7, 8].map(|seed| {
+        get_slowest_time_s(&run_scenario(&format!("seed = {seed}\n{NETWORK}{joiners}")), "returning")
+    });
+    times_s.sort_by(f64::total_cmp);
     let equal_share_s = 6e6 * 8.0 / (24.0 * 3e6 / 23.0);
-    assert!(get_slowest_time_s(&report, "returning") < 0.8 * equal_share_s, "{report}");
+    assert!(times_s[4] < 0.8 * equal_share_s && times_s[8] < equal_share_s, "{times_s:?}");
 }
 
 #[test]

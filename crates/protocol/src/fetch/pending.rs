@@ -91,6 +91,8 @@ pub(crate) struct PendingRequest {
     pub(super) first_byte_at_s: f64,
     pub(super) finish_at_s: f64,
     pub(crate) is_cancelled: bool,
+    /// See [`Requests::retract`](super::Requests::retract).
+    pub(super) is_retracted: bool,
 }
 
 impl PendingRequest {
@@ -111,6 +113,11 @@ impl PendingRequest {
     /// Whether it is too late to cancel the response.
     pub(crate) fn has_started(&self) -> bool {
         self.received_bytes > 0
+    }
+
+    /// Whether an idle `source` would have started the response by now.
+    pub(crate) fn is_queued(&self, now: Duration, source: &Peer) -> bool {
+        !self.has_started() && now.as_secs_f64() > self.sent_at_s + source.speed.round_trip_s
     }
 
     /// The time in which typical peers deliver the response over the local link, with a wide margin.
@@ -163,6 +170,7 @@ impl PendingRequest {
 
     pub(super) fn send_cancel(&mut self, actions: &mut Actions) {
         if !std::mem::replace(&mut self.is_cancelled, true)
+            && !self.is_retracted
             && !self.has_started()
             && self.byte_count > MAX_UNCANCELLED_BYTES
         {

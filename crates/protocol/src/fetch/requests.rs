@@ -17,7 +17,8 @@ use crate::memory::PayloadLimits;
 use crate::wire::event::{Action, Actions};
 use crate::wire::ids::{ConnectionId, RequestId};
 use crate::wire::message::{
-    MAX_CERTIFICATE_PAYLOAD_BYTES, MAX_HEADER_PAYLOAD_BYTES, MAX_SHARD_PAYLOAD_BYTES, Refusal, Request,
+    Control, MAX_CERTIFICATE_PAYLOAD_BYTES, MAX_HEADER_PAYLOAD_BYTES, MAX_SHARD_PAYLOAD_BYTES, Refusal,
+    Request,
 };
 use crate::wire::piece::MAX_PIECE_PROOF_BYTES;
 
@@ -223,6 +224,7 @@ impl Requests {
             first_byte_at_s: now_s,
             finish_at_s: peer.free_at_s,
             is_cancelled: false,
+            is_retracted: false,
         };
         self.load_bytes += pending.update_load(self.max_counted_s);
         self.claim_index.insert(&pending);
@@ -236,6 +238,15 @@ impl Requests {
     pub(crate) fn cancel(&mut self, id: RequestId, actions: &mut Actions) {
         if let Some(pending) = self.pending.get_mut(&id) {
             pending.send_cancel(actions);
+        }
+    }
+
+    /// Like [`Self::cancel`], but the request stays a claim until the peer has refused it. So no other peer is asked for a
+    /// response that is already under way.
+    pub(crate) fn retract(&mut self, id: RequestId, actions: &mut Actions) {
+        if let Some(pending) = self.pending.get_mut(&id) {
+            pending.is_retracted = true;
+            actions.send_control(pending.connection, Control::Cancel { id });
         }
     }
 
@@ -365,7 +376,7 @@ impl Requests {
             Refusal::Busy { retry_after_ms } => {
                 peer.record_busy(now, Duration::from_millis(retry_after_ms.into()))
             }
-            Refusal::Cancelled if pending.is_cancelled => {}
+            Refusal::Cancelled if pending.is_cancelled || pending.is_retracted => {}
             Refusal::Cancelled | Refusal::Unavailable => peer.record_failure(now),
         }
         Some(pending)

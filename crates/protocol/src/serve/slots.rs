@@ -69,6 +69,11 @@ impl Slots {
         self.busy_fraction > MIN_VISIBLE_BUSY_FRACTION
     }
 
+    /// Whether the uplink has lately been the limit. With a short buffer, single echoes also find a full one idle.
+    pub(super) fn was_recently_full(&self, now: Duration) -> bool {
+        !self.is_in_slow_start() || now < self.queue_visible_until || self.overloaded_since.is_some()
+    }
+
     /// Records that a client has got a response while a request waited for a slot.
     pub(super) fn record_delivery(&mut self, byte_count: u64) {
         if self.is_in_slow_start() && self.overloaded_since.is_none() {

@@ -521,6 +521,7 @@ fn client_gets_half_of_its_share_beside_greedy_ones_with_four_shares() {
                 is_first_fed_copy: false,
                 weight,
                 byte_count: DROPLET_BYTES,
+                is_size_known: false,
             },
         );
     };

@@ -3,17 +3,19 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use rangemap::RangeSet;
 
 use super::BodyFetcher;
+use super::body_budget::BodyBudget;
 use super::body_lengths::BodyLengths;
 use super::partial_bodies::PartialBodies;
+use super::scarce_bodies::{Holders, ScarcePart, is_contended};
 use crate::fetch::{Need, Peer, Priority, Requester};
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
 use crate::wire::event::Actions;
-use crate::wire::ids::ConnectionId;
+use crate::wire::ids::{ConnectionId, RequestId};
 use crate::wire::message::{
     Load, MAX_BODIES_PER_REQUEST, MAX_BODY_BATCH_BYTES, MAX_NEW_BLOCK_COUNT, Request,
 };
@@ -21,6 +23,8 @@ use crate::wire::piece::{PieceLayout, PieceMask, iter_indices};
 
 /// The scan of a gap ends after this many bodies whose holders are all occupied.
 const MAX_WAITING_BODY_COUNT: usize = 4;
+/// A scarce request is drawn from this many of the first pieces and batches that have a single source.
+const MAX_SCARCE_PART_COUNT: usize = 16;
 /// A body is late once the chain has this many headers from its own on.
 const MIN_HEDGED_AGE_BLOCK_COUNT: u64 = 3;
 /// Its last pieces are hedged if they take this many typical latencies.
@@ -32,23 +36,25 @@ const HEDGED_LATENCY_COUNT: f64 = 2.0;
 pub(crate) struct Claims {
     whole_heights: RangeSet<u64>,
     pieces: BTreeMap<u64, PieceMask>,
-    byte_count: u64,
 }
 
 impl Claims {
     pub(crate) fn new(fetcher: &Fetcher) -> Self {
         let mut claims = Self::default();
-        for claim in fetcher.requests.iter_claims(Requester::Bodies) {
-            match &claim.request {
-                Request::Bodies { heights } => claims.whole_heights.insert(heights.clone()),
-                Request::BodyPiece { height, index } => {
-                    *claims.pieces.entry(*height).or_default() |= 1 << index
-                }
-                _ => {}
-            }
-            claims.byte_count += claim.byte_count;
-        }
+        fetcher.requests.iter_claims(Requester::Bodies).for_each(|claim| claims.insert(&claim.request));
         claims
+    }
+
+    fn insert(&mut self, request: &Request) {
+        match request {
+            Request::Bodies { heights } => self.whole_heights.insert(heights.clone()),
+            Request::BodyPiece { height, index } => *self.pieces.entry(*height).or_default() |= 1 << index,
+            _ => {}
+        }
+    }
+
+    fn get_pieces(&self, height: u64) -> PieceMask {
+        self.pieces.get(&height).copied().unwrap_or(0)
     }
 
     pub(super) fn iter_heights(&self) -> impl Iterator<Item = u64> {
@@ -79,7 +85,14 @@ impl BodyFetcher {
             peer.announcement.raw_heights.last().is_some_and(|heights| heights.end > start)
                 || peer.piece_offers.find_height(&(start..u64::MAX)).is_some()
         });
+        let max_bytes = match priority {
+            Priority::Urgent => self.window_body_bytes + node.config.payload_limits.body_bytes,
+            _ => self.window_body_bytes.max(node.config.payload_limits.body_bytes),
+        };
+        let budget = BodyBudget::new(node, fetcher, &self.partial_bodies, max_bytes, self.peak_body_bytes);
+        self.peak_body_bytes = budget.peak_bytes;
         let mut assignment = Assignment {
+            budget,
             node,
             fetcher,
             actions,
@@ -87,13 +100,12 @@ impl BodyFetcher {
             holders,
             partial_bodies: &self.partial_bodies,
             probe_height: self.probe.get_active_height(),
-            max_bytes: match priority {
-                Priority::Urgent => self.window_body_bytes + node.config.payload_limits.body_bytes,
-                _ => self.window_body_bytes.max(node.config.payload_limits.body_bytes),
-            },
+            max_bytes,
             load,
             priority,
         };
+        assignment.request_scarce_parts(&mut self.lengths, &gaps, &mut self.scarce_request_ids);
+        let gaps = Vec::from_iter(gaps.iter().flat_map(|gap| assignment.claims.whole_heights.gaps(gap)));
         gaps.into_iter().for_each(|gap| assignment.request_gap(&mut self.lengths, gap));
     }
 }
@@ -104,6 +116,7 @@ struct Assignment<'a> {
     fetcher: &'a mut Fetcher,
     actions: &'a mut Actions,
     claims: Claims,
+    budget: BodyBudget<'a>,
     /// The peers that may offer a missing body. For a new block they are few.
     holders: Vec<ConnectionId>,
     partial_bodies: &'a PartialBodies,
@@ -117,6 +130,68 @@ struct Assignment<'a> {
 }
 
 impl Assignment<'_> {
+    /// Gives each free source the requests for what it alone offers, and adds their ids to `ids`.
+    fn request_scarce_parts(
+        &mut self,
+        lengths: &mut BodyLengths,
+        gaps: &[Range<u64>],
+        ids: &mut Vec<RequestId>,
+    ) {
+        let mut parts = self.list_scarce_parts(lengths, gaps);
+        parts.shuffle(&mut self.fetcher.rng);
+        for ScarcePart { source, height, request, byte_count } in parts {
+            let need = Need::new(Requester::Bodies, self.priority, request.clone(), byte_count);
+            if self.has_capacity(height)
+                && let Some(id) =
+                    self.fetcher.get_engine(self.node, self.actions).fetch_part(need, &[source], |_, _| {})
+            {
+                self.claims.insert(&request);
+                self.budget.add_bytes(height, byte_count);
+                ids.push(id);
+            }
+        }
+    }
+
+    /// Returns the first unclaimed pieces and batches of `gaps` that several nodes need from a single, free source.
+    fn list_scarce_parts(&mut self, lengths: &mut BodyLengths, gaps: &[Range<u64>]) -> Vec<ScarcePart> {
+        let (node, fetcher) = (self.node, &*self.fetcher);
+        let holders = Holders::new(node.get_time(), fetcher.peers.iter_listed(&self.holders));
+        let (mut parts, mut run_count) = (Vec::new(), 0);
+        for mut gap in gaps.iter().cloned() {
+            while parts.len().max(run_count) < MAX_SCARCE_PART_COUNT
+                && let Some(((source, peer), run)) = holders.find_scarce_run(gap.clone())
+            {
+                let height = run.start;
+                (gap.start, run_count) = (run.end, run_count + 1);
+                if !fetcher.requests.is_source_free(node.get_time(), Requester::Bodies, (source, peer))
+                    || self.probe_height == Some(height)
+                    || !is_contended(node, fetcher, height)
+                {
+                    continue;
+                }
+                let Some(lengths) = lengths.get_or_load(node, self.actions, height) else { return parts };
+                let lengths = &lengths[..lengths.len().min((run.end - height) as usize)];
+                let mut add_part =
+                    |request, byte_count| parts.push(ScarcePart { source, height, request, byte_count });
+                if let Some(layout) = PieceLayout::new(lengths[0], node.config.split_alignment) {
+                    let other_pieces = self.partial_bodies.get_pieces(height)
+                        | self.claims.get_pieces(height)
+                        | holders.get_proven_pieces(height, source);
+                    let pieces = (0..).zip(layout.iter_ranges());
+                    for (index, range) in pieces.filter(|(index, _)| other_pieces >> index & 1 == 0) {
+                        add_part(Request::BodyPiece { height, index }, range.end - range.start);
+                    }
+                    gap.start = height + 1;
+                } else {
+                    let lengths = &lengths[..count_batch_bodies(lengths)];
+                    gap.start = height + lengths.len() as u64;
+                    add_part(Request::Bodies { heights: height..gap.start }, lengths.iter().sum());
+                }
+            }
+        }
+        parts
+    }
+
     fn request_gap(&mut self, lengths: &mut BodyLengths, mut gap: Range<u64>) {
         let mut waiting_count = 0;
         while !gap.is_empty()
@@ -138,10 +213,8 @@ impl Assignment<'_> {
     }
 
     fn has_capacity(&self, height: u64) -> bool {
-        // A partial body frees its memory when it is complete, so one of them always continues.
-        let has_memory = self.partial_bodies.count_bytes() + self.claims.byte_count < self.max_bytes
-            || self.partial_bodies.get_first_height() == Some(height);
-        has_memory && self.fetcher.requests.is_admitted(Requester::Bodies, self.priority)
+        self.budget.has_capacity(height)
+            && self.fetcher.requests.is_admitted(Requester::Bodies, self.priority)
     }
 
     /// The first height in `gap` of which a free peer offers the body or a piece. A last resort is always free, so its
@@ -172,11 +245,7 @@ impl Assignment<'_> {
 
     /// Requests the first of the bodies that start at `height` and have `lengths` from one peer, and returns their end.
     fn request_batch(&mut self, height: u64, lengths: &[u64], due_bytes: u64) -> Option<u64> {
-        let totals = lengths.iter().take(MAX_BODIES_PER_REQUEST as usize).scan(0, |total_bytes, length| {
-            *total_bytes += length;
-            (*total_bytes <= MAX_BODY_BATCH_BYTES).then_some(*total_bytes)
-        });
-        let mut heights = height..height + totals.count().max(1) as u64;
+        let mut heights = height..height + count_batch_bodies(lengths) as u64;
         let create_need = |heights: &Range<u64>| {
             let byte_count = lengths[..(heights.end - height) as usize].iter().sum();
             let request = Request::Bodies { heights: heights.clone() };
@@ -190,7 +259,7 @@ impl Assignment<'_> {
             |need, peer| {
                 heights = find_offer(peer, &heights).expect("each source holds the first body");
                 *need = create_need(&heights);
-                self.claims.byte_count += need.byte_count;
+                self.budget.add_bytes(height, need.byte_count);
             },
         )?;
         Some(heights.end)
@@ -232,7 +301,7 @@ impl Assignment<'_> {
 
     /// Returns whether every piece that a reliable peer offers is now held or requested.
     fn request_pieces(&mut self, height: u64, layout: PieceLayout, due_bytes: u64) -> bool {
-        let claimed_pieces = self.claims.pieces.get(&height).copied().unwrap_or(0);
+        let claimed_pieces = self.claims.get_pieces(height);
         let needed_pieces = if self.probe_height == Some(height) { 1 } else { layout.get_full_mask() };
         let lacking_pieces = needed_pieces & !self.partial_bodies.get_pieces(height);
         self.hedge_last_pieces(height, lacking_pieces);
@@ -271,7 +340,7 @@ impl Assignment<'_> {
                 .fetch_part(need, &sources, |_, _| {})
                 .is_some()
             {
-                self.claims.byte_count += range.end - range.start;
+                self.budget.add_bytes(height, range.end - range.start);
                 missing_pieces &= !(1 << index);
                 untried_pieces &= missing_pieces;
             } else {
@@ -280,6 +349,15 @@ impl Assignment<'_> {
         }
         missing_pieces & common_pieces == 0
     }
+}
+
+/// The number of the first bodies with `lengths` that one request covers.
+fn count_batch_bodies(lengths: &[u64]) -> usize {
+    let totals = lengths.iter().take(MAX_BODIES_PER_REQUEST as usize).scan(0, |total_bytes, length| {
+        *total_bytes += length;
+        (*total_bytes <= MAX_BODY_BATCH_BYTES).then_some(*total_bytes)
+    });
+    totals.count().max(1)
 }
 
 /// The first run of heights in `gap` that `peer` claims to hold raw.

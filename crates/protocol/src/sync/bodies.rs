@@ -12,6 +12,7 @@ use super::needs::Needs;
 use super::offer_probe::OfferProbe;
 use super::partial_bodies::PartialBodies;
 use super::raw_budget::may_fetch_unsealed;
+use super::scarce_bodies::retract_requests;
 use crate::fetch::{PendingRequest, Priority, Requester};
 use crate::history::streams::Streams;
 use crate::peers::Peering;
@@ -19,7 +20,7 @@ use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
 use crate::wire::event::Actions;
-use crate::wire::ids::{ConnectionId, StreamId};
+use crate::wire::ids::{ConnectionId, RequestId, StreamId};
 use crate::wire::job::{Job, JobError, LocalError};
 use crate::wire::message::{Load, MAX_NEW_BLOCK_COUNT, Request};
 use crate::wire::piece::PieceMask;
@@ -32,11 +33,15 @@ pub(crate) struct BodyFetcher {
     /// The blocks that have appeared while the node was following the headers.
     new_heights: Range<u64>,
     /// One more than the greatest height of which a peer has supplied a verified body or piece.
-    supplied_end_height: u64,
+    pub(crate) supplied_end_height: u64,
     /// What the last poll has left to [`Self::poll_deferred`].
     deferred_heights: Vec<Range<u64>>,
+    /// The requests for bodies that only their source offered.
+    pub(super) scarce_request_ids: Vec<RequestId>,
     /// The memory that the fetch of the raw window and of the tail has beyond the limit for bodies.
     pub(super) window_body_bytes: u64,
+    /// See [`BodyBudget::peak_bytes`](super::body_budget::BodyBudget::peak_bytes).
+    pub(super) peak_body_bytes: u64,
 }
 
 impl BodyFetcher {
@@ -145,6 +150,7 @@ impl BodyFetcher {
         if !fetcher.take_poll(node, Requester::Bodies) {
             return;
         }
+        retract_requests(node, fetcher, actions, &mut self.scarce_request_ids);
         // A read may need unsealed blocks above `sync_heights`.
         let read_heights = (streams.iter_heights())
             .filter(|(id, heights)| {

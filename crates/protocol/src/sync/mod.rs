@@ -4,6 +4,7 @@ mod anchor;
 pub(crate) mod announce;
 mod assignment;
 mod bodies;
+mod body_budget;
 mod body_lengths;
 pub(crate) mod headers;
 mod load;
@@ -12,6 +13,7 @@ mod offer_probe;
 mod partial_bodies;
 pub(crate) mod raw_budget;
 pub(crate) mod readiness;
+mod scarce_bodies;
 mod window_fetch;
 
 pub(crate) use assignment::{Claims, find_offer};

@@ -39,16 +39,18 @@ impl PartialBodies {
         self.bodies.get(&height).map(|body| body.updated_at)
     }
 
-    pub(super) fn get_first_height(&self) -> Option<u64> {
-        self.bodies.keys().next().copied()
+    /// The first height with a partial body, from `first_height` on.
+    pub(super) fn find_height(&self, first_height: u64) -> Option<u64> {
+        self.bodies.range(first_height..).next().map(|(&height, _)| height)
     }
 
     pub(super) fn count_pieces(&self, heights: Range<u64>) -> u32 {
         self.bodies.range(heights).map(|(_, body)| body.held_pieces.count_ones()).sum()
     }
 
-    pub(super) fn count_bytes(&self) -> u64 {
-        self.bodies.values().map(|body| body.byte_count).sum()
+    /// Each height with the bytes of its pieces.
+    pub(super) fn iter_sizes(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.bodies.iter().map(|(&height, body)| (height, body.byte_count))
     }
 
     /// Records what the executor holds of the body at `height`, after it has taken a piece of `byte_count` bytes.

@@ -1,5 +1,6 @@
 //! Peers that are active and deliver nothing delay a node only for a bounded time.
 
+mod bodies;
 mod harness;
 mod headers;
 mod needs;

@@ -10,22 +10,22 @@ use super::harness::*;
 use crate::common::*;
 
 const HONEST_PEER_COUNT: usize = 6;
-const BODY_BYTES: u64 = 200_000;
+pub(super) const BODY_BYTES: u64 = 200_000;
 
-fn create_tip(height: u64) -> Option<Tip> {
+pub(super) fn create_tip(height: u64) -> Option<Tip> {
     Some(Tip { height, id: BLOCK_ID, timestamp_ms: 0 })
 }
 
-fn announce_chain(tip_height: u64, raw_heights: Range<u64>) -> Announcement {
+pub(super) fn announce_chain(tip_height: u64, raw_heights: Range<u64>) -> Announcement {
     let raw_heights = Some(raw_heights).filter(|heights| !heights.is_empty()).into_iter().collect();
     Announcement { tip: create_tip(tip_height), raw_heights, ..Announcement::default() }
 }
 
 /// The store of a node that has no sealed epoch. A response to a request for headers is its end height.
 #[derive(Default)]
-struct Store {
-    next_height: u64,
-    inventory: Inventory,
+pub(super) struct Store {
+    pub(super) next_height: u64,
+    pub(super) inventory: Inventory,
 }
 
 impl Store {
@@ -53,7 +53,7 @@ impl Store {
     }
 
     /// Executes jobs, and answers requests correctly.
-    fn handle_action(&mut self, network: &mut Network, action: Action) {
+    pub(super) fn handle_action(&mut self, network: &mut Network, action: Action) {
         match action {
             Action::Run(job) => self.execute_job(network, job),
             Action::Request { connection, id, request: Request::Headers { heights }, .. } => {
