@@ -70,7 +70,7 @@ for that proof, and runs only the audits that it needs.
 - An audit counts a slice that was copied under manifest keys after one true droplet. A stolen key can thus make it overestimate, and release the leaving
   node's slice, though never a raw body. Only the bodies can refute such a copy, and the node cannot download all history.
 - Certificate shards and repair droplets are not read back.
-- A reconnect restarts the readback of that successor, since it may have restarted with an older disk.
+- A restart of a successor restarts its readback, since its disk may be older. So does a reconnect of a drawn one, or of one without an address record.
 
 - **No loss bound under 112 nodes.** If each of `n` nodes stores 1.5% of history, 60% of them store `0.009 n` of it, which is less than the history
   for `n < 112`, with any code. Such a network must exceed the 1.5%, and does: each node keeps every offered unsaved epoch raw. What no disk has room

@@ -7,6 +7,7 @@ use super::connections::Connection;
 use crate::address::canonicalize_address;
 use crate::wire::event::{Action, Actions};
 use crate::wire::ids::{ConnectionId, Now};
+use crate::wire::record::PeerRecord;
 
 impl Peering {
     pub(crate) fn is_leaving(&self) -> bool {
@@ -61,6 +62,11 @@ impl Peering {
 
     fn find_successor_key(&self, address: SocketAddr) -> Option<(ConnectionId, &Connection)> {
         self.connections.find_joined((*self.successor_keys.get(&canonicalize_address(address))?)?)
+    }
+
+    /// The record that the peer on connection `id` has signed for itself.
+    pub(crate) fn get_record(&self, id: ConnectionId) -> Option<&PeerRecord> {
+        self.connections.get(id)?.record.as_ref()
     }
 
     /// Whether connection `id` was dialed to a named successor. Its end would restart the readback.

@@ -149,7 +149,7 @@ impl Drain {
             self.was_drained = self.is_drained(node, peering, fetcher);
             self.review_draw(node, peering, actions);
         }
-        self.readbacks.retain(|&connection, _| fetcher.peers.get(connection).is_some());
+        self.move_readbacks(peering, fetcher);
         let is_due = |connection, peer: &Peer| {
             self.claims_custody(peer)
                 && (peer.is_responsive(now) || self.is_challenging && !peer.has_expired_request)
@@ -162,11 +162,40 @@ impl Drain {
         let mut sources = self.list_candidates(peering, fetcher);
         sources.retain(|&(connection, peer)| is_challenging && is_due(connection, peer));
         for source in Vec::from_iter(sources.into_iter().map(|(connection, _)| connection)) {
-            let readback = self.readbacks.entry(source).or_default();
+            let readback = self
+                .readbacks
+                .entry(source)
+                .or_insert_with(|| Readback::new(peering.get_record(source).cloned()));
             readback.send_requests(node, fetcher, actions, &self.custody, source, self.successors.is_empty());
         }
         if std::mem::replace(&mut self.is_challenging, is_challenging) && !is_challenging {
             self.readbacks.values_mut().for_each(Readback::void_open_requests);
+        }
+    }
+
+    /// Continues the readback of a named successor that has reconnected, and ends the others of closed connections.
+    ///
+    /// A process that has restarted may have an older disk. It has then signed another record.
+    fn move_readbacks(&mut self, peering: &Peering, fetcher: &Fetcher) {
+        let closed = Vec::from_iter(
+            self.readbacks.extract_if(.., |&connection, _| fetcher.peers.get(connection).is_none()),
+        );
+        let mut awaited_count = self.successors.len();
+        for (connection, mut readback) in closed.into_iter().rev() {
+            let Some(key) = readback.record.as_ref().map(|record| record.key) else { continue };
+            let mut peers =
+                self.successors.iter().filter_map(|addresses| find_named_peer(peering, fetcher, addresses));
+            match peers.find(|(_, peer)| peer.info.key == key) {
+                Some((source, _)) if peering.get_record(source) == readback.record.as_ref() => {
+                    readback.discard_open_work();
+                    self.readbacks.insert(source, readback);
+                }
+                None if awaited_count > 0 => {
+                    awaited_count -= 1;
+                    self.readbacks.insert(connection, readback);
+                }
+                _ => {}
+            }
         }
     }
 

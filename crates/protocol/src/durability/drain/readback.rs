@@ -18,6 +18,7 @@ use crate::wire::event::Actions;
 use crate::wire::ids::{ConnectionId, RequestId};
 use crate::wire::job::Job;
 use crate::wire::message::Request;
+use crate::wire::record::PeerRecord;
 
 /// After a failure, the node serves a successor for this long before it challenges it again.
 const RETRY_DELAY: Duration = Duration::from_secs(5);
@@ -38,9 +39,21 @@ pub(super) struct Readback {
     /// A successor that has failed is asked for everything, or it could refuse until it gets a sample that it holds.
     pub has_failed: bool,
     pub retry_at: Duration,
+    /// That of the successor's process.
+    pub record: Option<PeerRecord>,
 }
 
 impl Readback {
+    pub(super) fn new(record: Option<PeerRecord>) -> Self {
+        Self { record, ..Self::default() }
+    }
+
+    /// The requests and jobs of a closed connection have no outcome here.
+    pub(super) fn discard_open_work(&mut self) {
+        self.is_planning = false;
+        self.restart_requests(Duration::ZERO);
+    }
+
     pub(super) fn has_passed(&self, custody: &Custody, peer: &Peer) -> bool {
         self.queue.is_empty()
             && self.count_unplanned(custody) == (0, 0)

@@ -160,3 +160,21 @@ fn dialable_peers_that_have_dialed_the_node_are_witnesses_too() {
         assert_eq!(is_drained_after(&mut network, 30), offers_raw, "{outbound_count}");
     }
 }
+
+#[test]
+fn readback_continues_after_a_reconnect_unless_the_successor_has_restarted() {
+    for (has_restarted, expected_request_count) in [(false, 1), (true, 2)] {
+        let mut network = create_holder();
+        network.protocol.start_drain(vec![vec![([127, 2, 7, 1], 1000).into()]]);
+        network.raw_listener = Some(7);
+        let connection = add_advertised_peer(&mut network, 7, 7);
+        assert!(is_drained_after(&mut network, 3));
+        network.events.push(Event::Disconnected(connection));
+        assert!(!is_drained_after(&mut network, 3));
+        // Each start signs a new record.
+        add_advertised_peer(&mut network, 7, 7 + u8::from(has_restarted));
+        assert!(is_drained_after(&mut network, 3));
+        let requests = network.requests.iter().filter(|request| matches!(request, Request::Bodies { .. }));
+        assert_eq!(requests.count(), expected_request_count);
+    }
+}
