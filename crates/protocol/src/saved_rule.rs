@@ -6,6 +6,7 @@ use std::ops::{Add, Sub};
 
 use cistern_code::SliceId;
 use cistern_ledger::CodingParameters;
+use serde::{Deserialize, Serialize};
 
 use crate::loss_bound::is_loss_tolerated;
 use crate::witnesses::Quota;
@@ -42,7 +43,7 @@ pub struct Holder {
 }
 
 /// The counts of an epoch's holders, within the caps for each address group.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
     /// The distinct slices of verified holders.
     pub verified_count: u32,

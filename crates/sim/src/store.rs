@@ -43,6 +43,7 @@ pub struct Store {
     pub keys: KeyStore,
     pub repair_droplets: BTreeMap<u64, Vec<DropletId>>,
     pub address_book: Vec<u8>,
+    pub coverage_alarm: Vec<u8>,
     pub clock_origin_unix_ms: Option<i128>,
     /// Whether the store may have changed since the protocol last heard of it. Comparing inventories is slow.
     pub may_have_changed: bool,
@@ -63,6 +64,7 @@ impl Store {
             keys: KeyStore::default(),
             repair_droplets: BTreeMap::new(),
             address_book: Vec::new(),
+            coverage_alarm: Vec::new(),
             clock_origin_unix_ms: None,
             may_have_changed: false,
         }
@@ -127,6 +129,7 @@ impl Store {
             slice: self.slice,
             slice_draw_count: self.slice_draw_count,
             address_book: self.address_book.clone(),
+            coverage_alarm: self.coverage_alarm.clone(),
             clock_origin_unix_ms: self.clock_origin_unix_ms,
         }
     }

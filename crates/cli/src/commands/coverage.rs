@@ -77,11 +77,13 @@ fn fetch_audit_time(client: &ClientOptions) -> Result<Option<u64>> {
 
 fn format_report(report: &CoverageReport) -> String {
     let verdict = report.status.coverage_verdict;
+    let alarm = report.status.coverage_alarm.as_deref().unwrap_or("none");
     let Some(audit) = &report.audit else {
-        return format!("no audit has a result yet; --audit runs one now\ncoverage  {verdict}\n");
+        return format!(
+            "no audit has a result yet; --audit runs one now\ncoverage  {verdict}\nalarm     {alarm}\n"
+        );
     };
     let mut text = format_audit(audit);
-    let alarm = report.status.coverage_alarm.as_deref().unwrap_or("none");
     let (min_count, repair_count) = (report.min_saved_slices, report.status.repair_epoch_count);
     let _ = write!(
         text,

@@ -267,14 +267,16 @@ impl Context {
 /// This many slices are at most as large as one epoch, by the storage cap of 1.5%.
 const SLICES_PER_EPOCH_SIZE: u64 = 64;
 
+pub(super) const COVERAGE_ALARM_BLOB: &str = "coverage-alarm";
+
 /// Reads what the protocol starts from. It blocks on the disk.
 pub fn load_stored_state(store: &Store) -> Result<StoredState, StoreError> {
-    let address_book = match store.read_blob(ADDRESS_BOOK_BLOB) {
+    let read_blob = |name| match store.read_blob(name) {
         Err(StoreError::Damaged(damage)) => {
             tracing::warn!("{damage}");
-            None
+            Ok(Vec::new())
         }
-        result => result?,
+        result => result.map(Option::unwrap_or_default),
     };
     let unlinked_pin = store.find_unlinked_pin();
     if let Some(pin) = unlinked_pin {
@@ -289,7 +291,8 @@ pub fn load_stored_state(store: &Store) -> Result<StoredState, StoreError> {
             || store.get_slice_draw_count().is_some())
         .then(|| store.get_slice_id()),
         slice_draw_count: store.get_slice_draw_count(),
-        address_book: address_book.unwrap_or_default(),
+        address_book: read_blob(ADDRESS_BOOK_BLOB)?,
+        coverage_alarm: read_blob(COVERAGE_ALARM_BLOB)?,
         clock_origin_unix_ms: crate::clock::load_clock_origin(store),
     })
 }

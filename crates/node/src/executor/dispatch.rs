@@ -10,6 +10,7 @@ use cistern_protocol::{
 
 use super::block_error::BlockError;
 use super::chain;
+use super::context::COVERAGE_ALARM_BLOB;
 use super::context::{Context, HostError};
 use super::decoding::{DecodedSymbols, DecoderTable, EpochDecoder};
 use super::delivery::BodySource;
@@ -181,6 +182,7 @@ impl Executor {
                     }
                 })
             }
+            Job::SaveCoverageAlarm(bytes) => self.save_blob(COVERAGE_ALARM_BLOB, bytes),
             Job::SaveAddressBook(bytes) => self.context.spawn_task(&self.state_worker, move |context| {
                 context.finish_background_task(
                     "saving the address book",

@@ -132,7 +132,7 @@ impl Protocol {
         node.local.role = node.config.role;
         Self {
             announcer: Announcer::new(&node),
-            coverage: Coverage::new(&node, &mut fetcher),
+            coverage: Coverage::new(&node, &mut fetcher, stored.coverage_alarm),
             serving: ServeQueue::new(node.config.payload_limits.served_bytes),
             node,
             peering,

@@ -127,6 +127,8 @@ pub struct StoredState {
     pub slice_draw_count: Option<u32>,
     /// The bytes of the last `Job::SaveAddressBook`; empty if there was none.
     pub address_book: Vec<u8>,
+    /// The bytes of the last `Job::SaveCoverageAlarm`; empty if there was none.
+    pub coverage_alarm: Vec<u8>,
     /// The value of the last `Job::SaveClockOrigin` since the host booted.
     pub clock_origin_unix_ms: Option<i128>,
 }

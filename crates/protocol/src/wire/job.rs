@@ -201,6 +201,8 @@ pub enum Job {
     Drain(ConnectionId, DrainJob),
     /// Replace the stored address book. It has no outcome.
     SaveAddressBook(Vec<u8>),
+    /// Replace the stored coverage alarm. It has no outcome.
+    SaveCoverageAlarm(Vec<u8>),
     /// Record, until the host reboots, the Unix time in milliseconds that the confirmed wall clock had at monotonic time
     /// zero, or that the confirmation has lapsed. It has no outcome.
     SaveClockOrigin(Option<i128>),

@@ -251,6 +251,11 @@ impl Executor {
                 context.store.clock_origin_unix_ms = origin_unix_ms;
                 return None;
             }
+            Job::SaveCoverageAlarm(bytes) => {
+                disk.ok()?;
+                context.store.coverage_alarm = bytes;
+                return None;
+            }
             Job::SaveAddressBook(bytes) => {
                 disk.ok()?;
                 context.store.address_book = bytes;

@@ -171,6 +171,7 @@ fn estimate_cost(chain: &Chain, job: &Job) -> (Worker, u64) {
         | Job::MarkSaved(_)
         | Job::SaveAddressBook(_)
         | Job::SaveClockOrigin(_)
+        | Job::SaveCoverageAlarm(_)
         | Job::Drain(..) => (Worker::State, SYNC_NS),
     }
 }

@@ -7,6 +7,7 @@ mod policy;
 mod repair;
 mod report;
 mod schedule;
+mod stored_alarm;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -32,6 +33,7 @@ use self::imports::ImportRetention;
 use self::repair::Repairer;
 use self::report::AuditResult;
 use self::schedule::{AuditKind, AuditSchedule, iter_unconfirmed_epochs};
+use self::stored_alarm::StoredAlarm;
 use super::SUBNET_CAP_CAUSE;
 use super::overlaps::select_epochs;
 use crate::fetch::{PendingRequest, Requester};
@@ -42,6 +44,7 @@ use crate::history::streams::Streams;
 use crate::peers::{Peering, TourProgress, VisitNeeds};
 use crate::ranges::subtract_ranges;
 use crate::saved_rule::{Tally, Verdict};
+use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
 use crate::state::holders::is_limited_by_subnet_cap;
 use crate::state::node::NodeState;
@@ -71,6 +74,8 @@ pub(crate) struct Coverage {
     coded_tallies: Tallies,
     /// The low tallies of the latest audit or census, and its kind.
     alarm: Option<(Tallies, AuditKind)>,
+    /// The content of the last `Job::SaveCoverageAlarm`.
+    stored_alarm: Vec<u8>,
     is_limited_by_subnet_cap: bool,
     audited_epoch_count: u64,
     pub(crate) repairer: Repairer,
@@ -78,23 +83,31 @@ pub(crate) struct Coverage {
 }
 
 impl Coverage {
-    pub(crate) fn new(node: &NodeState, fetcher: &mut Fetcher) -> Self {
-        Self {
+    pub(crate) fn new(node: &NodeState, fetcher: &mut Fetcher, stored_alarm: Vec<u8>) -> Self {
+        let mut schedule = AuditSchedule::new(node, fetcher);
+        let alarm = StoredAlarm::decode(&stored_alarm).map(|alarm| {
+            schedule.restore_alarm(node, fetcher, alarm.is_shortfall_persistent);
+            (alarm.get_tallies(), alarm.kind)
+        });
+        let mut coverage = Self {
             audit: None,
             is_audit_paused: false,
-            schedule: AuditSchedule::new(node, fetcher),
+            schedule,
             requested_audit: None,
             running_request: None,
             is_join_waiting: false,
             audit_count: 0,
             result: None,
             coded_tallies: Tallies::new(),
-            alarm: None,
+            alarm,
+            stored_alarm,
             is_limited_by_subnet_cap: false,
             audited_epoch_count: 0,
             repairer: Repairer::default(),
             imports: ImportRetention::default(),
-        }
+        };
+        coverage.publish_alarm(node, false);
+        coverage
     }
 
     pub(crate) fn request_audit(&mut self, epoch: Option<u64>) {
@@ -294,6 +307,7 @@ impl Coverage {
             let result = audit.summarize(node, peering, fetcher);
             if let Some(audit) = self.take_audit(node, peering, fetcher, actions) {
                 self.apply_result(node, peering, fetcher, actions, result, &audit);
+                self.save_alarm(node, actions);
             }
         }
     }
@@ -489,6 +503,22 @@ impl Coverage {
         }
     }
 
+    fn save_alarm(&mut self, node: &NodeState, actions: &mut Actions) {
+        // A reader audits only on request, so its alarm would never end.
+        let alarm = self
+            .alarm
+            .as_ref()
+            .filter(|(tallies, _)| !tallies.is_empty() && node.config.role != Role::Reader);
+        let is_persistent = self.schedule.is_shortfall_persistent(node.get_time());
+        let bytes = alarm.map_or_else(Vec::new, |(tallies, kind)| {
+            StoredAlarm::new(tallies, *kind, is_persistent).encode()
+        });
+        if bytes != self.stored_alarm {
+            self.stored_alarm = bytes.clone();
+            actions.run_job(Job::SaveCoverageAlarm(bytes));
+        }
+    }
+
     /// Logs the alarm, and tells the schedule how many slices would end it.
     fn publish_alarm(&mut self, node: &NodeState, had_alarm: bool) {
         let coding = &node.config.coding;
@@ -565,10 +595,13 @@ impl Coverage {
             self.alarm.as_ref().filter(|_| self.get_verdict(node) == CoverageVerdict::AtRisk)?;
         let summary =
             self.result.as_ref().filter(|_| *kind == AuditKind::Sampling).map(|result| &result.summary);
-        let (coding, failed_count) =
-            (&node.config.coding, summary.map_or(0, |summary| summary.failed_holder_count));
-        let mut epochs = select_epochs(tallies, |tally| {
-            tally.claimed_count + failed_count < tally.get_required_count(coding)
+        let coding = &node.config.coding;
+        // A census, or an audit before a restart, names no epoch of its own.
+        let mut epochs = select_epochs(tallies, |tally| match summary {
+            Some(summary) => {
+                tally.claimed_count + summary.failed_holder_count < tally.get_required_count(coding)
+            }
+            None => tally.get_verdict(coding) != Verdict::Saved,
         });
         let is_unsaved =
             |epoch: &u64| tallies.get(epoch).is_some_and(|tally| tally.get_verdict(coding) != Verdict::Saved);
@@ -589,12 +622,12 @@ impl Coverage {
             .map(get_verdict)
             .reduce(|alarm, latest| if alarm == Verdict::Saved { latest } else { alarm });
         match verdict.or(audited_tally.copied().map(get_verdict)) {
-            Some(Verdict::Saved) => CoverageVerdict::Safe,
+            Some(Verdict::Saved) if self.result.is_some() => CoverageVerdict::Safe,
             Some(Verdict::NotSaved) => CoverageVerdict::AtRisk,
             Some(Verdict::Unknown) if self.schedule.is_shortfall_persistent(node.get_time()) => {
                 CoverageVerdict::AtRisk
             }
-            Some(Verdict::Unknown) | None => CoverageVerdict::NotChecked,
+            Some(Verdict::Saved | Verdict::Unknown) | None => CoverageVerdict::NotChecked,
         }
     }
 

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
 
 use super::audit::Audit;
 use crate::peers::Peering;
@@ -45,7 +46,7 @@ const SHORTFALL_DELAY_FACTORS: Range<f64> = 0.0625..0.1875;
 const MIN_AUDIT_TIMEOUT: Duration = Duration::from_mins(15);
 const MAX_AUDIT_TIMEOUT: Duration = Duration::from_hours(4);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum AuditKind {
     Sampling,
     Census,
@@ -57,6 +58,8 @@ struct Shortfall {
     /// The start of the first.
     since: Option<Duration>,
     audit_count: u8,
+    /// Whether it was persistent before the node's restart.
+    is_restored: bool,
 }
 
 impl Shortfall {
@@ -66,8 +69,9 @@ impl Shortfall {
     }
 
     fn is_persistent(&self, now: Duration) -> bool {
-        self.audit_count >= PERSISTENT_SHORTFALL_COUNT
-            && self.since.is_some_and(|since| now >= since + MIN_SHORTFALL_DURATION)
+        self.is_restored
+            || self.audit_count >= PERSISTENT_SHORTFALL_COUNT
+                && self.since.is_some_and(|since| now >= since + MIN_SHORTFALL_DURATION)
     }
 }
 
@@ -172,6 +176,17 @@ impl AuditSchedule {
     /// Moves the periodic audit forward, since the last one was inconclusive.
     pub(super) fn expedite_periodic_audit(&mut self, node: &NodeState, fetcher: &mut Fetcher) {
         self.periodic_at = self.periodic_at.min(draw_periodic_time(node, fetcher, SHORTFALL_DELAY_FACTORS));
+    }
+
+    /// Takes the state of an alarm from before the restart, which an audit then checks soon.
+    pub(super) fn restore_alarm(
+        &mut self,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        is_shortfall_persistent: bool,
+    ) {
+        self.shortfall.is_restored = is_shortfall_persistent;
+        self.expedite_periodic_audit(node, fetcher);
     }
 
     pub(super) fn is_shortfall_persistent(&self, now: Duration) -> bool {

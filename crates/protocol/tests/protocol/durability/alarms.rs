@@ -430,3 +430,31 @@ fn alarm_of_a_thin_margin_does_not_keep_the_verdict_safe() {
     network.behaviors.values_mut().skip(1).for_each(|holder| *holder = Busy);
     assert_eq!(run_audit(&mut network).coverage_verdict, CoverageVerdict::NotChecked);
 }
+
+#[test]
+fn alarm_outlasts_restarts_until_an_audit_ends_it() {
+    // Holders that are lost, holders that do not answer, and a thin margin.
+    for (count, behavior, expected) in [
+        (9, Corrupt, CoverageVerdict::AtRisk),
+        (9, Busy, CoverageVerdict::AtRisk),
+        (5, Corrupt, CoverageVerdict::NotChecked),
+    ] {
+        let mut network = stall_holders(count, behavior);
+        let [.., coverage] = [(); 3].map(|()| run_audit(network.run_for(90)));
+        assert!(coverage.coverage_alarm.is_some(), "{count} {behavior:?}");
+        let saved_height = network.get_status().saved_height;
+        for _ in 0..2 {
+            let status = network.restart_node().run_for(200).get_status();
+            assert_eq!(
+                (status.coverage.coverage_verdict, &status.coverage.coverage_alarm, status.saved_height),
+                (expected, &coverage.coverage_alarm, saved_height),
+                "{count} {behavior:?}"
+            );
+        }
+        // No audit is requested: the known peers claim enough slices.
+        (20..32).for_each(|slice| _ = add_advertised_peer(&mut network, 100 + slice, slice));
+        let coverage = network.run_for(90).get_status().coverage;
+        assert_eq!((coverage.coverage_verdict, coverage.coverage_alarm), (CoverageVerdict::Safe, None));
+        assert_eq!(network.restart_node().get_status().coverage.coverage_alarm, None);
+    }
+}

@@ -435,6 +435,10 @@ impl Network {
                 self.checked_slices.push(slice);
                 return None;
             }
+            Job::SaveCoverageAlarm(alarm) => {
+                self.stored.coverage_alarm = alarm;
+                return None;
+            }
             Job::SaveAddressBook(address_book) => {
                 self.stored.address_book = address_book;
                 return None;
