@@ -42,3 +42,10 @@ ends as soon as enough holders have delivered.
 - **Memory:** droplets wait for their check in a 32nd of the decode budget, at least 4 MiB, and the check takes as much again.
   Each check passes over the epoch once, so a proof makes about 3 passes at a memory limit of 1 GiB, and 13 to 30 at the least limit.
 - **Availability:** a holder that is too busy to send a droplet no longer counts, so prunes wait longer during an overload.
+
+Simulated with `--tick-ms 5 --max-address-count 512`, one run each:
+
+| Scenario | Result |
+| --- | --- |
+| `seal-connections.toml` with default epochs, 220 dialable and 660 undialable nodes, median uplinks of 12 Mbit/s and no raw window: the worst case | Each node downloads 52 MB. The holders' uplinks are 90% busy for about 35 s, and half as busy for 100 s more. No node lags by more than one block. Some still have the epoch raw after 400 s, since they need the slowest holders. |
+| `returning-small.toml`, beside release 0.3.0 | A returning node downloads 19 MB of droplets beside 1,512 MB of bodies. The median is ready after 93 s instead of 90, and the last after 116 instead of 106. Other changes since that release are included. |
