@@ -7,8 +7,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
+use crate::coverage::{run_command, start_holders};
 use crate::support::{RunningNode, Workspace, create_command, run_expecting, wait_until};
 
 /// Three sealed epochs, which a node without peers cannot save.
@@ -77,20 +79,23 @@ fn growing_tail_raises_an_alarm_in_the_log_and_the_status() {
     assert!(String::from_utf8(summary).unwrap().contains(TAIL_ALARM));
 }
 
-/// Serves the page of `node`. Status number `index` is that of `node` with the fields of `create_fields(index)`.
+/// Serves the page of `node`. Status number `index` is that of `node` with the fields of `create_fields(index)`. The
+/// coverage report and the drain's status take the same fields, for the `index` of the latest status.
 fn serve_statuses(node: &RunningNode, create_fields: fn(u64) -> Value) -> SocketAddr {
     let files = [
         ("/", "text/html"),
         ("/status.js", "text/javascript"),
         ("/status.css", "text/css"),
+        ("/v1/status", "application/json"),
         ("/v1/coverage", "application/json"),
+        ("/v1/drain", "application/json"),
     ];
     let agent = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build());
     let files = files.map(|(path, content_type)| {
         let response = agent.get(format!("http://{}{path}", node.api_address)).call().unwrap();
         (path, content_type, response.into_body().read_to_vec().unwrap())
     });
-    let state = Arc::new((files, node.get_status(), AtomicU64::new(0)));
+    let state = Arc::new((files, AtomicU64::new(0)));
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
     thread::spawn(move || {
@@ -98,19 +103,19 @@ fn serve_statuses(node: &RunningNode, create_fields: fn(u64) -> Value) -> Socket
             let state = state.clone();
             // The browser opens connections on which it sends nothing.
             thread::spawn(move || {
-                let (files, status, status_count) = &*state;
+                let (files, status_count) = &*state;
                 let lines = BufReader::new(&stream).lines().map_while(Result::ok);
                 let request = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
-                let (content_type, body) = match request.first()?.split(' ').nth(1)? {
-                    "/v1/status" => {
-                        let mut status = status.as_object()?.clone();
-                        status.append(
-                            create_fields(status_count.fetch_add(1, Ordering::Relaxed)).as_object_mut()?,
-                        );
-                        ("application/json", serde_json::to_vec(&status).unwrap())
-                    }
-                    path => files.iter().find(|file| file.0 == path).map(|file| (file.1, file.2.clone()))?,
-                };
+                let path = request.first()?.split(' ').nth(1)?;
+                let (_, content_type, mut body) = files.iter().find(|file| file.0 == path)?.clone();
+                if let Ok(Value::Object(mut fields)) = serde_json::from_slice(&body) {
+                    let index = match path {
+                        "/v1/status" => status_count.fetch_add(1, Ordering::Relaxed),
+                        _ => status_count.load(Ordering::Relaxed).saturating_sub(1),
+                    };
+                    fields.append(create_fields(index).as_object_mut()?);
+                    body = serde_json::to_vec(&fields).unwrap();
+                }
                 let head =
                     format!("HTTP/1.1 200 OK\r\nContent-Type: {content_type}\r\nConnection: close\r\n\r\n");
                 stream.write_all(&[head.as_bytes(), &body].concat()).ok()
@@ -150,6 +155,141 @@ fn browser_shows_true_figures_during_joins_and_faults() {
         else {
             return eprintln!("skipped: chromium is not on PATH");
         };
+        assert!(document.contains(expected), "expected `{expected}` in: {document}");
+    }
+}
+
+/// The fields of a node with no alarm, whose audit has found `verdict`, `live_slice_count` and `margin`.
+fn create_audit_fields(verdict: &str, live_slice_count: u32, margin: Option<i64>) -> Value {
+    let audit = json!({
+        "epoch": 0, "finished_unix_ms": 0, "has_reached_target": false,
+        "claimed_holder_count": 300, "failed_holder_count": 0, "busy_holder_count": 300 - live_slice_count,
+    });
+    let row = json!({
+        "last_epoch": 0, "epoch": 0, "is_sampled": true, "is_raw": false,
+        "live_slice_count": live_slice_count, "rarest_symbol_holder_count": 1, "margin": margin,
+    });
+    json!({
+        "connected_peer_count": 9, "tail_alarm": null, "storage_alarm": null, "coverage_alarm": null, "is_dialable": true,
+        "coverage_verdict": verdict, "live_slice_count": live_slice_count, "coverage_margin": margin,
+        "audit": audit, "rows": [row],
+    })
+}
+
+fn create_safe_fields(mut other_fields: Value) -> Value {
+    let mut fields = create_audit_fields("safe", 260, Some(60));
+    fields.as_object_mut().unwrap().append(other_fields.as_object_mut().unwrap());
+    fields
+}
+
+#[test]
+fn browser_shows_nothing_as_safe_that_is_not() {
+    const GREEN_BANNER: &str = r#"data-state="ready""#;
+    const GREEN_BAR: &str = r#"data-level="good" style"#;
+    const AMBER_BAR: &str = r#"data-level="warning" style"#;
+    const RED_BAR: &str = r#"data-level="bad" style"#;
+    let workspace = Workspace::new(BLOCK_COUNT);
+    let node = start_lone_node(&workspace);
+    // The fields, the texts that the page must have, and those that it must not have.
+    type Case = (fn(u64) -> Value, &'static [&'static str], &'static [&'static str]);
+    let cases: [Case; 11] = [
+        (|_| create_safe_fields(json!({})), &[GREEN_BANNER, ">Safe<", GREEN_BAR], &["<li>"]),
+        (
+            |_| create_audit_fields("not_checked", 2, None),
+            &[">Inconclusive<", "298 did not answer", RED_BAR],
+            &[GREEN_BANNER, AMBER_BAR],
+        ),
+        (
+            |_| create_audit_fields("at_risk", 150, Some(-50)),
+            &[">Ready, but history is at risk<", r#"data-state="fault""#, ">At risk<", "Add nodes", RED_BAR],
+            &[GREEN_BANNER],
+        ),
+        // A restart without `--archive`, which changes none of the counts.
+        (
+            |index| match index {
+                0..2 => json!({"uploaded_bytes": 9000}),
+                _ => create_safe_fields(json!({"uploaded_bytes": 0})),
+            },
+            &[GREEN_BAR],
+            &[r#"data-level="raw" style"#],
+        ),
+        (
+            |_| create_safe_fields(json!({"is_leaving": true, "missing": ["<b> lacks epoch 2"]})),
+            &[">Draining<", "Not drained: &lt;b&gt; lacks epoch 2"],
+            &[GREEN_BANNER],
+        ),
+        (
+            |_| create_safe_fields(json!({"is_leaving": true, "is_drained": true})),
+            &[">Drained<"],
+            &["Draining"],
+        ),
+        (
+            |_| json!({"role": "reader", "acting_role": "reader"}),
+            &["read on demand", r#"id="coverage" hidden"#],
+            &["100% of", "Slice id", "Epochs encoded"],
+        ),
+        (
+            |_| {
+                let seeds =
+                    json!([{"seed": "a:1", "reason": "no such host"}, {"seed": "b:1", "reason": "<b>"}]);
+                create_safe_fields(json!({"unresolved_seeds": seeds, "last_seed_error": "a:1: no such host"}))
+            },
+            &["a:1 does not resolve: no such host. Check --peer", "b:1 does not resolve: &lt;b&gt;"],
+            &[GREEN_BANNER, "A seed has failed"],
+        ),
+        (
+            |_| create_safe_fields(json!({"last_seed_error": "wrong chain"})),
+            &["wrong chain. Check --peer and the genesis file"],
+            &[GREEN_BANNER],
+        ),
+        // The slices of this join are complete, and it has downloaded a quarter of its bytes.
+        (
+            |_| {
+                let plan =
+                    json!({"method": "slice", "reason": "", "download_bytes": 3000, "time_left_s": 44});
+                json!({"ready": false, "join_plan": plan, "remaining_bytes": 0, "verified_bytes": 1000})
+            },
+            &[">25% of", r#"value="0.25""#],
+            &[],
+        ),
+        (
+            |_| {
+                let plan = json!({"method": "slice", "reason": "", "download_bytes": 0, "time_left_s": null});
+                json!({"ready": false, "join_plan": plan, "remaining_bytes": 0})
+            },
+            &[">Catching up<"],
+            &["100% of"],
+        ),
+    ];
+    for (create_fields, expected_texts, excluded_texts) in cases {
+        let Some((document, _)) = render_page(&workspace, serve_statuses(&node, create_fields), 4500) else {
+            return eprintln!("skipped: chromium is not on PATH");
+        };
+        for text in expected_texts {
+            assert!(document.contains(text), "expected `{text}` in: {document}");
+        }
+        for text in excluded_texts.iter().chain(&["undefined", "NaN"]) {
+            assert!(!document.contains(text), "expected no `{text}` in: {document}");
+        }
+    }
+}
+
+#[test]
+fn browser_shows_the_alarm_of_an_audit_before_a_restart() {
+    let workspace = Workspace::new(140);
+    let mut node = start_holders(&workspace, 1, "").remove(0);
+    run_command(&workspace, &format!("coverage --api {} --audit", node.api_address), 0, "");
+    let alarm = node.get_status()["coverage_alarm"].as_str().unwrap().to_owned();
+    assert_eq!(node.stop(Signal::TERM), Some(0));
+    // A storage node runs no census after its start, which would raise an alarm of its own.
+    let node = RunningNode::start(workspace.create_node_command("node --data-dir data0 --role storage"));
+    let status = node.get_status();
+    assert_eq!((&status["coverage_verdict"], &status["audit_count"]), (&json!("at_risk"), &json!(0)));
+    assert!(run_command(&workspace, &format!("coverage --api {}", node.api_address), 0, "").contains(&alarm));
+    let Some((document, _)) = render_page(&workspace, node.api_address, 2500) else {
+        return eprintln!("skipped: chromium is not on PATH");
+    };
+    for expected in [&alarm, ">At risk<", "No audit since the start"] {
         assert!(document.contains(expected), "expected `{expected}` in: {document}");
     }
 }

@@ -1,10 +1,12 @@
-// Polls /v1/status and renders it. Each section of index.html has one function in RENDERERS.
+// Polls /v1/status and /v1/drain, and renders them. Each section of index.html has one function in RENDERERS.
 // Status text can quote peers, so it reaches the page only through `textContent`.
 
-/** @import { Counter, Coverage, CoverageRow, PeerReport, Sample, Status } from "./types" */
+/** @import { Counter, Coverage, CoverageRow, Drain, PeerReport, Sample, Status } from "./types" */
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 5000;
+// Not every change of the coverage report shows in the status.
+const MAX_COVERAGE_AGE_MS = 60_000;
 const MAX_SAMPLE_COUNT = 120;
 const RATE_SAMPLE_COUNT = 10;
 /** @type {Counter[]} */
@@ -13,6 +15,7 @@ const COUNTERS = ["verified_bytes", "downloaded_bytes", "uploaded_bytes"];
 const STORAGE_CAP_FRACTION = 0.015;
 const STORAGE_CAP_EXTRA_BYTES = 2 ** 20;
 
+/** @type {((status: Status, drain: Drain) => void)[]} */
 const RENDERERS = [renderReadiness, renderProgress, renderThroughput, renderStorage, renderCoverage, renderPeers];
 
 /** @type {Sample[]} The progress figures of recent statuses, oldest first. */
@@ -90,7 +93,10 @@ function setFacts(id, facts) {
 /** @param {Status} status */
 function recordSample(status) {
   // The counters start at 0 when the node restarts.
-  if (COUNTERS.some((counter) => status[counter] < (samples.at(-1)?.[counter] ?? 0))) samples.length = 0;
+  if (COUNTERS.some((counter) => status[counter] < (samples.at(-1)?.[counter] ?? 0))) {
+    samples.length = 0;
+    coverage.version = null;
+  }
   const { verified_bytes, downloaded_bytes, uploaded_bytes } = status;
   samples.push({ timeMs: performance.now(), verified_bytes, downloaded_bytes, uploaded_bytes });
   if (samples.length > MAX_SAMPLE_COUNT) samples.shift();
@@ -101,17 +107,40 @@ function computeRate(counter, first = samples.at(-RATE_SAMPLE_COUNT) ?? samples[
   return first === last ? 0 : ((last[counter] - first[counter]) * 1000) / (last.timeMs - first.timeMs);
 }
 
+/**
+ * Whether the latest audit has neither proven nor refuted that history is safe.
+ * @param {Status} status
+ */
+function isAuditInconclusive(status) {
+  return status.coverage_verdict === "not_checked" && Boolean(coverage.report?.audit);
+}
+
+/** @param {Status} status */
+function listSeedWarnings({ unresolved_seeds, last_seed_error }) {
+  const warnings = unresolved_seeds.map(({ seed, reason }) => `The seed ${seed} does not resolve: ${reason}. Check --peer.`);
+  // `last_seed_error` repeats the first of those.
+  if (warnings.length === 0 && last_seed_error)
+    warnings.push(`A seed has failed: ${last_seed_error}. Check --peer and the genesis file.`);
+  return warnings;
+}
+
 /** @param {Status} status */
 function listWarnings(status) {
   return /** @type {string[]} */ ([
-    status.local_error && `Fault of this host: ${status.local_error}`,
+    status.local_error && `Fault of this host: ${status.local_error}. The node retries until you fix it.`,
     status.unavailable_height !== null &&
-      `The block at height ${formatCount(status.unavailable_height)} is unavailable. The node keeps trying.`,
-    status.coverage_alarm && `Low coverage: ${status.coverage_alarm}.`,
-    status.connected_peer_count === 0 && `No peer is connected. ${status.last_seed_error ?? "See --peer."}`,
-    status.manifest_key_alarm && `False manifest: ${status.manifest_key_alarm}.`,
-    status.storage_alarm && `Storage: ${status.storage_alarm}.`,
-    status.tail_alarm && `Growing tail: ${status.tail_alarm}.`,
+      `The block at height ${formatCount(status.unavailable_height)} is unavailable. The node keeps trying; add seeds.`,
+    status.coverage_alarm && `Low coverage: ${status.coverage_alarm}. Add nodes, and keep any archive.`,
+    !status.coverage_alarm &&
+      status.coverage_verdict === "at_risk" &&
+      "Too few holders have passed the latest audit. Add nodes, and keep any archive.",
+    isAuditInconclusive(status) &&
+      "Too few holders have answered the latest audit. The node repeats it; keep any archive meanwhile.",
+    status.connected_peer_count === 0 && "No peer is connected. Check --peer.",
+    ...listSeedWarnings(status),
+    status.manifest_key_alarm && `False manifest: ${status.manifest_key_alarm}. The operators must replace those keys.`,
+    status.storage_alarm && `Storage: ${status.storage_alarm}. Provide that disk space.`,
+    status.tail_alarm && `Growing tail: ${status.tail_alarm}. Add disk space, and nodes in other subnets.`,
     status.is_upload_paused &&
       "The node is at its monthly upload limit, so it serves nothing and its slice does not count as saved.",
     status.is_dialable === false &&
@@ -137,28 +166,53 @@ function showState(state, headline, reason, warnings) {
   );
 }
 
-/** @param {Status} status */
-function renderReadiness(status) {
+/**
+ * @param {Status} status
+ * @param {Drain} drain
+ */
+function renderReadiness(status, drain) {
   setText("identity", `node ${status.node_key.slice(0, 12)} on ${status.listen_address}, version ${status.version}`);
   const [reason, warnings] = [status.not_ready_reason ?? "Within 20 blocks of the tip.", listWarnings(status)];
-  if (!status.ready) showState("not-ready", "Not ready", reason, warnings);
+  if (drain.is_drained) showState(warnings.length > 0 ? "alarm" : "ready", "Drained", "The node can be retired.", warnings);
+  else if (drain.is_leaving)
+    showState("alarm", "Draining", "Keep this node and its data.", [
+      ...drain.missing.map((cause) => `Not drained: ${cause}.`),
+      ...warnings,
+    ]);
+  else if (!status.ready) showState("not-ready", "Not ready", reason, warnings);
+  else if (status.coverage_verdict === "at_risk") showState("fault", "Ready, but history is at risk", reason, warnings);
   else if (status.local_error) showState("fault", "Ready, with a fault", reason, warnings);
   else if (warnings.length > 0) showState("alarm", "Ready, with an alarm", reason, warnings);
   else showState("ready", "Ready", reason, warnings);
 }
 
+/**
+ * Returns the headline, and the fraction that is done unless it is unknown.
+ * @param {Status} status
+ * @returns {[string, number | null]}
+ */
+function describeProgress({ role, sealed_bytes, remaining_bytes, verified_bytes, join_plan }) {
+  if (sealed_bytes === 0) return ["None yet", 0];
+  if (role === "reader") return [`${formatBytes(sealed_bytes)}, read on demand`, null];
+  let fraction = 1 - remaining_bytes / sealed_bytes;
+  // A join also downloads certificates and the tail, which `remaining_bytes` omits.
+  if (join_plan && join_plan.download_bytes > 0)
+    fraction = Math.min(fraction, verified_bytes / (verified_bytes + join_plan.download_bytes));
+  if (join_plan && fraction === 1) return ["Catching up", null];
+  return [`${Math.floor(fraction * 1000) / 10}% of ${formatBytes(sealed_bytes)}`, fraction];
+}
+
 /** @param {Status} status */
 function renderProgress(status) {
-  const fraction = status.sealed_bytes === 0 ? 0 : 1 - status.remaining_bytes / status.sealed_bytes;
-  const percent = Math.floor(fraction * 1000) / 10;
+  const [headline, fraction] = describeProgress(status);
   const secondsLeft = status.join_plan?.time_left_s ?? null;
   let timeLeft = secondsLeft === null ? "unknown" : formatDuration(secondsLeft);
   if (status.ready && status.remaining_bytes === 0) timeLeft = "none";
-  setText(
-    "progress-headline",
-    status.sealed_bytes === 0 ? "None yet" : `${percent}% of ${formatBytes(status.sealed_bytes)}`,
-  );
-  /** @type {HTMLProgressElement} */ (getElement("progress-bar")).value = fraction;
+  setText("progress-headline", headline);
+  const bar = /** @type {HTMLProgressElement} */ (getElement("progress-bar"));
+  bar.hidden = status.role === "reader";
+  if (fraction === null) bar.removeAttribute("value");
+  else bar.value = fraction;
   setFacts("progress-facts", {
     "Time left": timeLeft,
     ...(status.join_plan && {
@@ -167,9 +221,11 @@ function renderProgress(status) {
     }),
     "Header height": formatCount(status.header_height),
     "Delivered height": formatCount(status.delivered_height),
-    "Saved height": status.saved_height === null ? "none proven here" : formatCount(status.saved_height),
     Validators: formatCount(status.validators.length || null),
-    "Every body verified here": status.history_verified ? "yes" : status.history_verification === "manifests" ? "no: slice verified against manifests" : "no",
+    ...(status.role !== "reader" && {
+      "Saved height": status.saved_height === null ? "none proven here" : formatCount(status.saved_height),
+      "Every body verified here": status.history_verified ? "yes" : status.history_verification === "manifests" ? "no: slice verified against manifests" : "no",
+    }),
   });
 }
 
@@ -211,9 +267,11 @@ function renderStorage(status) {
     Role: status.role === status.acting_role ? status.role : `${status.role}, acting as ${status.acting_role}`,
     ...(status.cached_bytes > 0 && { "Read cache": formatBytes(status.cached_bytes) }),
     ...(status.window_bytes > 0 && { "Raw window": formatBytes(status.window_bytes) }),
-    "Slice id": `${status.slice_id}${status.is_slice_provisional ? " (provisional)" : ""}`,
-    "Epochs encoded": `${formatCount(status.slice_epoch_count)} of ${formatCount(status.sealed_epoch_count)}`,
-    "Unsaved raw epochs": formatCount(status.unsaved_epoch_count),
+    ...(status.role !== "reader" && {
+      "Slice id": `${status.slice_id}${status.is_slice_provisional ? " (provisional)" : ""}`,
+      "Epochs encoded": `${formatCount(status.slice_epoch_count)} of ${formatCount(status.sealed_epoch_count)}`,
+      "Unsaved raw epochs": formatCount(status.unsaved_epoch_count),
+    }),
   });
 }
 
@@ -224,7 +282,8 @@ function renderStorage(status) {
 function getCoverageLevel(row, report) {
   if (row.is_raw) return "raw";
   if (row.live_slice_count === null) return "unknown";
-  if ((row.margin ?? 0) < 0) return "bad";
+  // An unknown margin means that too few holders have answered.
+  if (row.margin === null || row.margin < 0) return "bad";
   return row.live_slice_count < report.alarm_slice_count ? "warning" : "good";
 }
 
@@ -244,17 +303,25 @@ function describeCoverageRow(row) {
 function describeAudit({ audit, repair_epoch_count }) {
   if (audit === null) return "The node audits a random epoch every few hours; `cistern coverage --audit` does so now.";
   const age = formatDuration(Math.max(0, Date.now() - audit.finished_unix_ms) / 1000);
-  return `Epoch ${formatCount(audit.epoch)} was sampled ${age} ago: ${audit.failed_holder_count} of ${audit.claimed_holder_count} holders failed. Other epochs are estimated from the holders that passed. Epochs repaired here: ${formatCount(repair_epoch_count)}.`;
+  return `Epoch ${formatCount(audit.epoch)} was sampled ${age} ago: ${audit.failed_holder_count} of ${audit.claimed_holder_count} holders failed, and ${audit.busy_holder_count} did not answer. Other epochs are estimated from the holders that passed. Epochs repaired here: ${formatCount(repair_epoch_count)}.`;
 }
 
 /** @param {Status} status */
 function renderCoverage(status) {
   // `pollStatus` awaits `refreshCoverage` before it renders, so `report` is not null.
   const report = /** @type {Coverage} */ (coverage.report);
+  // A reader audits only on request.
+  getElement("coverage").hidden = status.role === "reader" && report.audit === null;
   const prefix = report.audit?.has_reached_target ? "At least " : "";
   let headline = `${prefix}${status.live_slice_count} live slices, margin ${formatMargin(status.coverage_margin)}`;
-  if (status.live_slice_count === null) headline = report.audit ? "All audited epochs are held raw" : "No audit yet";
-  setText("coverage-verdict", { safe: "Safe", at_risk: "At risk", not_checked: "Not checked yet" }[status.coverage_verdict]);
+  if (status.live_slice_count === null) headline = report.audit ? "All audited epochs are held raw" : "No audit since the start";
+  const [verdict, level] = {
+    safe: ["Safe", status.coverage_alarm ? "warning" : "good"],
+    at_risk: ["At risk", "bad"],
+    not_checked: isAuditInconclusive(status) ? ["Inconclusive", "warning"] : ["Not checked yet", "unknown"],
+  }[status.coverage_verdict];
+  setText("coverage-verdict", verdict);
+  getElement("coverage-verdict").dataset.level = level;
   setText("coverage-headline", headline);
   setText("coverage-summary", describeAudit(report));
   getElement("coverage-figure").hidden = report.rows.length === 0;
@@ -330,18 +397,21 @@ async function fetchJson(path) {
  * @param {Status} status
  */
 async function refreshCoverage({ audit_count, sealed_epoch_count, unsaved_epoch_count, repair_epoch_count }) {
-  const version = [audit_count, sealed_epoch_count, unsaved_epoch_count, repair_epoch_count].join();
+  const period = Math.floor(performance.now() / MAX_COVERAGE_AGE_MS);
+  const version = [audit_count, sealed_epoch_count, unsaved_epoch_count, repair_epoch_count, period].join();
   if (version !== coverage.version) Object.assign(coverage, { report: await fetchJson("v1/coverage"), version });
 }
 
 async function pollStatus() {
   try {
-    /** @type {Status} */
-    const status = await fetchJson("v1/status");
+    /** @type {[Status, Drain]} */
+    const [status, drain] = await Promise.all([fetchJson("v1/status"), fetchJson("v1/drain")]);
     recordSample(status);
     await refreshCoverage(status);
-    for (const render of RENDERERS) render(status);
+    for (const render of RENDERERS) render(status, drain);
   } catch (error) {
+    // The node may be restarting.
+    coverage.version = null;
     showState(
       "offline",
       "No response",

@@ -47,12 +47,19 @@ export interface Status {
   advertised_address: string | null;
   is_dialable: boolean | null;
   last_seed_error: string | null;
+  unresolved_seeds: { seed: string; reason: string }[];
   connected_peer_count: number;
   outbound_peer_count: number;
   known_address_count: number;
   banned_peer_count: number;
   banned_peers: PeerReport[];
   dropped_peers: PeerReport[];
+}
+
+export interface Drain {
+  is_leaving: boolean;
+  is_drained: boolean;
+  missing: string[];
 }
 
 export interface JoinPlan {
@@ -82,6 +89,7 @@ export interface Audit {
   has_reached_target: boolean;
   claimed_holder_count: number;
   failed_holder_count: number;
+  busy_holder_count: number;
 }
 
 export interface CoverageRow {
