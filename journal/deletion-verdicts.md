@@ -28,3 +28,10 @@ must rest on no manifest key. [Drains](drain.md) have their own entry. The answe
 ## The safe paths still end
 
 `checks/regressions/prunes_end_among_liars.py` and `mixed_releases_prove_copies.py` start a network from an archive and a key, so that every holder of the first epoch is a copier.
+
+| Script | Network | Result, on five loaded cores |
+| --- | --- | --- |
+| `mixed_releases_prove_copies` | 140 nodes, every second one of fbac5cc6 | All prune within 40 s, `verify --archive` exits 0, and both releases rebuild. |
+| `prunes_end_among_liars` | 140 nodes and 580 mock peers: 75% undialable, a third lying, and 200 dead addresses | The same within three minutes, after [one fix](bugs/dead_addresses_prolong_shard_proof.md). |
+
+Both lower `min_saved_slices` to 110, about the least with which a bundle can be saved, since 200 honest dialable nodes would take a network of 1,200.

@@ -86,6 +86,8 @@ pub(crate) struct TourProgress {
     pub is_advancing: bool,
     /// Whether such an address has no socket.
     pub is_waiting_for_socket: bool,
+    /// Whether no such address is left, so that only failed ones are dialed again. Dead ones keep that up for minutes.
+    pub is_retrying: bool,
     /// The visits that have just ended.
     pub closed_connections: Vec<ConnectionId>,
 }
@@ -168,7 +170,11 @@ impl Peering {
             }
         }
         if prompt_count >= VISIT_WINDOW_COUNT {
-            return TourProgress { is_advancing: true, ..TourProgress::default() };
+            return TourProgress {
+                is_advancing: true,
+                is_retrying: self.tour.is_exhausted,
+                ..TourProgress::default()
+            };
         }
         let usage = self.get_usage();
         // An audit must not count a holder as lost because of one failed dial.
@@ -180,8 +186,11 @@ impl Peering {
         let has_fresh_address = due.iter().any(|(_, entry)| entry.failure_count == 0);
         self.tour.is_exhausted = !has_fresh_address;
         due.retain(|(_, entry)| entry.failure_count == 0 || !has_fresh_address);
-        let mut progress =
-            TourProgress { is_advancing: has_fresh_address || prompt_count > 0, ..TourProgress::default() };
+        let mut progress = TourProgress {
+            is_advancing: has_fresh_address || prompt_count > 0,
+            is_retrying: !has_fresh_address,
+            ..TourProgress::default()
+        };
         let population = self.measure_population(now, &candidates);
         if candidates.due.is_empty() {
             self.draw_inbound_peers(now, population);

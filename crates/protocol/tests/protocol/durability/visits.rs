@@ -252,6 +252,20 @@ fn proof_of_certificate_shards_keeps_its_connections_after_a_failure() {
 }
 
 #[test]
+fn dead_addresses_do_not_delay_the_next_proof_of_certificate_shards() {
+    let mut network = create_certificate_holder(true);
+    (network.dial_failure, network.dial_delay) = (Some(DialFailure::ConnectTimeout), Duration::from_secs(5));
+    // A corrupt peer has no shard, as an honest one has none until the certificates reach it.
+    add_listeners(add_listeners(&mut network, 1..100, Honest), 100..121, Corrupt)
+        .add_records(121..250)
+        .run_for(20);
+    network.behaviors.values_mut().for_each(|behavior| *behavior = Honest);
+    network.listeners.values_mut().for_each(|(_, behavior)| *behavior = Honest);
+    while network.run_for(1).bundle_retentions.is_empty() && network.elapsed.as_secs() < 700 {}
+    assert!(network.elapsed.as_secs() < 60, "{:?}", network.elapsed);
+}
+
+#[test]
 fn replaced_witnesses_stay_in_the_total_of_a_first_proof_and_its_retries() {
     for behavior in [Corrupt, Silent, Busy, Dripping] {
         let mut network = create_first_prover();

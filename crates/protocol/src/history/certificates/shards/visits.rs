@@ -138,7 +138,10 @@ impl Shards {
         progress: &TourProgress,
     ) {
         for fetch in &mut self.fetches {
-            if progress.is_advancing && fetch.purpose.counts_holders() && may_visit_further(node, fetch) {
+            // A proof that has missed some holders must fail, since only the next one asks them again.
+            let is_advancing =
+                progress.is_advancing && !(progress.is_retrying && fetch.purpose.permits_deletion());
+            if is_advancing && fetch.purpose.counts_holders() && may_visit_further(node, fetch) {
                 fetch.restart_timeout(node.get_time());
             }
             for (connection, peer) in fetcher.peers.iter_listed(&progress.closed_connections) {
