@@ -78,15 +78,18 @@ impl ClientOptions {
         body.read_json().with_context(|| format!("the response to {path} is not that of a Cistern node"))
     }
 
-    /// Posts `bytes`, and returns the status and the JSON body of any response.
-    pub(crate) fn post_bytes<Reply: DeserializeOwned>(
+    /// Posts `bytes`, and returns the status and the JSON body of any response. The 413 of a proxy need not have one.
+    pub(crate) fn post_bytes<Reply: DeserializeOwned + Default>(
         &self,
         path: &str,
         bytes: &[u8],
     ) -> Result<(StatusCode, Reply)> {
         let (url, mut response) =
             self.fetch_response(path, Some(self.get_timeout()), |agent, url| agent.post(url).send(bytes))?;
-        let reply = response.body_mut().read_json().with_context(|| format!("{url} is not a Cistern API"))?;
+        let reply = match response.body_mut().read_json() {
+            Err(_) if response.status() == StatusCode::PAYLOAD_TOO_LARGE => Reply::default(),
+            result => result.with_context(|| format!("{url} is not a Cistern API"))?,
+        };
         Ok((response.status(), reply))
     }
 

@@ -26,9 +26,7 @@ const DEFAULT_MAX_VALIDATOR_COUNT: u16 = 300;
 /// The newest blocks over which the interval is measured.
 const SAMPLE_BLOCK_COUNT: u64 = 1000;
 /// The blocks by which a ready node may lag.
-const READY_LAG_BLOCK_COUNT: u64 = 20;
-/// The most timestamps that are requested for the interval, besides the first.
-const TIME_SAMPLE_COUNT: u64 = 100;
+const READY_LAG_BLOCK_COUNT: usize = 20;
 const SIZE_SAMPLE_COUNT: u64 = 100;
 
 /// A genesis file is not valid.
@@ -166,26 +164,24 @@ impl RpcClient {
                 "the chain has too few blocks to show its pace; pass --block-interval-ms".into(),
             ));
         }
-        let stride = (end_height - start_height).div_ceil(TIME_SAMPLE_COUNT);
         let fetch_time_ms = |height| Ok(get_timestamp_ms(&self.fetch_commit(height)?.0).unwrap_or(0));
-        let times_ms = (start_height..=end_height).step_by(stride as usize).map(fetch_time_ms);
-        Ok(estimate_interval_ms(&times_ms.collect::<Result<Vec<_>, SourceError>>()?, stride))
+        let times_ms = (start_height..=end_height).map(fetch_time_ms);
+        Ok(estimate_interval_ms(&times_ms.collect::<Result<Vec<_>, SourceError>>()?))
     }
 }
 
-/// Returns the pace of a chain from at least two timestamps, which are `stride` blocks apart.
+/// Returns the pace of a chain from the timestamps of at least two consecutive blocks.
 ///
 /// Too long an interval makes a lagging node ready. A halt must therefore not raise it, and neither must a slow period:
 /// readiness holds only while no [`READY_LAG_BLOCK_COUNT`] blocks come at more than twice the declared pace.
-fn estimate_interval_ms(times_ms: &[u64], stride: u64) -> u64 {
-    let list_intervals_ms = |step_count: u64| {
-        let windows = times_ms.windows(step_count as usize + 1);
-        windows
-            .map(move |window| window[step_count as usize].saturating_sub(window[0]) / (step_count * stride))
+fn estimate_interval_ms(times_ms: &[u64]) -> u64 {
+    let list_intervals_ms = |block_count: usize| {
+        let windows = times_ms.windows(block_count + 1);
+        windows.map(move |window| window[block_count].saturating_sub(window[0]) / block_count as u64)
     };
     let mut intervals_ms = Vec::from_iter(list_intervals_ms(1));
     intervals_ms.sort_unstable();
-    let fastest_ms = list_intervals_ms(READY_LAG_BLOCK_COUNT / stride).min().unwrap_or(u64::MAX);
+    let fastest_ms = list_intervals_ms(READY_LAG_BLOCK_COUNT).min().unwrap_or(u64::MAX);
     intervals_ms[(intervals_ms.len() - 1) / 2].min(fastest_ms.saturating_mul(2)).max(1)
 }
 
@@ -318,17 +314,18 @@ mod tests {
 
     #[test]
     fn interval_ignores_halts_and_is_at_most_twice_the_fastest_pace() {
-        let estimate = |stride: u64, periods: &[(usize, u64)]| {
+        let estimate = |periods: &[(usize, u64)]| {
             let gaps_ms = periods.iter().flat_map(|&(block_count, gap_ms)| vec![gap_ms; block_count]);
             let times_ms = std::iter::once(0).chain(gaps_ms).scan(0, |time_ms, gap_ms| {
                 *time_ms += gap_ms;
                 Some(*time_ms)
             });
-            estimate_interval_ms(&Vec::from_iter(times_ms.step_by(stride as usize)), stride)
+            estimate_interval_ms(&Vec::from_iter(times_ms))
         };
-        assert_eq!(estimate(10, &[(500, 200), (1, 1_200_000), (499, 200)]), 200);
-        assert_eq!(estimate(1, &[(1, 1_200_000), (1, 200)]), 200);
-        assert_eq!(estimate(10, &[(100, 200), (900, 5000)]), 400);
-        assert_eq!(estimate(1, &[(5, 0)]), 1);
+        assert_eq!(estimate(&[(500, 200), (1, 1_200_000), (499, 200)]), 200);
+        assert_eq!(estimate(&[(1, 1_200_000), (1, 200)]), 200);
+        assert_eq!(estimate(&[(100, 200), (900, 5000)]), 400);
+        assert_eq!(estimate(&[(503, 5000), (20, 200), (477, 5000)]), 400);
+        assert_eq!(estimate(&[(5, 0)]), 1);
     }
 }

@@ -74,8 +74,10 @@ fn export_and_feed_repeat_only_the_requests_that_failed() {
     });
     let node = start_node(&workspace, "--data-dir data");
     run_expecting(&mut create_feed_command(&workspace, proxy, &node, 5020), 0, "busy");
+    assert!(list_fetched_heights(&targets).len() <= 21 + targets.lock().unwrap().len() / 10);
+    targets.lock().unwrap().clear();
     run_expecting(&mut workspace.create_command(&format!("cometbft export --rpc {proxy}")), 0, "busy");
-    assert!(list_fetched_heights(&targets).len() <= 2 * 21 + targets.lock().unwrap().len() / 10);
+    assert!(list_fetched_heights(&targets).len() <= 21 + targets.lock().unwrap().len() / 10);
 }
 
 #[test]
@@ -114,7 +116,7 @@ fn feed_returns_to_the_tip_after_a_repair() {
     run_expecting(&mut create_feed_command(&workspace, source, &node, 5020), 0, "");
     let (status, listener) = (node.get_status(), TcpListener::bind("127.0.0.1:0").unwrap());
     let address = listener.local_addr().unwrap();
-    // The 413 ends the batch of the repair after 9 blocks.
+    // The 413, which is not JSON like that of a proxy, ends the batch of the repair after 9 blocks.
     let mut replies = [(200, 5002), (413, 0), (200, 5011), (200, 5021)].into_iter();
     std::thread::spawn(move || {
         for socket in listener.incoming().flatten() {
@@ -126,9 +128,10 @@ fn feed_returns_to_the_tip_after_a_repair() {
             reader.take(length.unwrap_or(0)).read_to_end(&mut Vec::new()).unwrap();
             let (code, body) = match lines[0].split(' ').nth(1).unwrap() {
                 "/v1/status" => (200, status.clone()),
-                "/v1/blocks" => {
-                    replies.next().map(|(code, height)| (code, json!({ "next_height": height }))).unwrap()
-                }
+                "/v1/blocks" => match replies.next().unwrap_or((400, 0)) {
+                    (413, _) => (413, json!("too large")),
+                    (code, height) => (code, json!({ "next_height": height })),
+                },
                 _ => (404, json!({})),
             };
             write!(&socket, "HTTP/1.1 {code} OK\r\nConnection: close\r\n\r\n{body}").unwrap();

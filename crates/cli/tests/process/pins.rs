@@ -10,7 +10,7 @@ fn start_node(workspace: &Workspace, arguments: &str) -> RunningNode {
 
 #[test]
 fn new_directory_gets_common_history_and_its_certificates_from_the_abandoned_branch() {
-    for (fork_height, pin_height) in [(290, 290), (270, 299)] {
+    for (fork_height, pin_height) in [(290, 290), (270, 299), (200, 305)] {
         let workspace = Workspace::new(310);
         workspace.write_pinned_genesis(pin_height);
         let fork = workspace.chain.create_fork(fork_height);

@@ -13,6 +13,7 @@ use cistern_protocol::{
 use cistern_store::{Store, StoreError};
 use parking_lot::{Mutex, MutexGuard};
 
+use super::detached_chain::DetachedChain;
 use super::job_state::{ArchiveServer, CachedShardResponse, PieceCache, ScheduleState};
 use super::staging::StagedHeaders;
 use super::{ExecutorOptions, Report};
@@ -69,6 +70,7 @@ pub(super) struct Context {
     pub(super) store: Arc<Store>,
     pub(super) archive: Option<ArchiveServer>,
     pub(super) submitted_headers: StagedHeaders,
+    pub(super) detached_chain: Mutex<DetachedChain>,
     pub(super) pieces: PieceCache,
     /// Whether a ledger has submitted blocks, of which this node may have the only copy.
     pub(super) has_submissions: AtomicBool,
@@ -118,6 +120,7 @@ impl Context {
             store,
             archive: options.archive.clone().map(ArchiveServer::new),
             submitted_headers: StagedHeaders::default(),
+            detached_chain: Mutex::default(),
             pieces: PieceCache::default(),
             has_submissions: AtomicBool::default(),
             output_scrub: Mutex::default(),

@@ -28,6 +28,7 @@ mod copies;
 mod copy_verifier;
 mod decoding;
 mod delivery;
+mod detached_chain;
 mod dispatch;
 mod drain;
 mod header_read;

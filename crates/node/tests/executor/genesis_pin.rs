@@ -214,3 +214,21 @@ fn no_block_extends_a_chain_whose_header_at_a_new_pin_is_damaged() {
         assert_eq!(harness.store.get_next_height(), if fork_height == u64::MAX { 810 } else { 800 });
     }
 }
+
+#[test]
+fn blocks_that_are_posted_above_a_gap_become_anchors_once_they_reach_the_pin() {
+    let [chain, fork] = generate_branches();
+    let mut harness = Harness::new(&chain.genesis);
+    let mut post_blocks = |branch: &Chain, heights: Range<u64>| {
+        let result = harness.submit_blocks(branch.encode_stream(heights));
+        assert!(matches!(result, Err(SubmitError::Gap { next_height: 0, .. })), "{result:?}");
+        harness.store.find_anchor_height()
+    };
+    for (branch, heights) in [(&fork, 100..200), (&chain, 200..400), (&chain, 400..600)] {
+        assert_eq!(post_blocks(branch, heights), Some(PIN_HEIGHT));
+    }
+    assert_eq!(post_blocks(&chain, 600..810), Some(199));
+    let blocks = harness.store.read_known_blocks(0..600).unwrap();
+    assert_eq!(Vec::from_iter(blocks.iter().map(|block| block.height)), [199, 256, 512, 599]);
+    assert!(blocks.iter().all(|block| chain.records[block.height as usize].header.id == block.id));
+}

@@ -196,21 +196,24 @@ fn handover_of_another_branch_proves_no_block_above_the_pin() {
 }
 
 #[test]
-fn proof_of_the_former_tip_succeeds_while_a_handover_arrives() {
-    let (mut chain, mut parameters) = (generate_chain(u64::MAX, None), build_parameters(1 << 20, 4));
-    parameters.declarations.certificates = CertificateSchedule::from_interval(256).ok();
-    chain.genesis = ChainBuilder::new(&parameters, 100.try_into().unwrap()).unwrap().get_genesis().clone();
-    chain.records[150..199].iter_mut().for_each(|record| record.certificate = None);
-    let store = chain.open_store(&MemoryFileSystem::default());
-    store.append_headers(&chain.verify_headers(0..150)).unwrap();
-    let mut last_entry = None;
-    let result = store.visit_proof_headers(149, &mut |header, certificate| {
-        if last_entry.replace((header.height, certificate.is_some())).is_none() {
-            store.append_headers(&chain.verify_headers(150..200)).unwrap();
-        }
-    });
-    result.unwrap();
-    assert_eq!(last_entry, Some((199, true)));
+fn proof_of_the_former_tip_succeeds_while_blocks_arrive() {
+    for (end_height, expected_heights) in [(161, [149, 160]), (200, [199, 199])] {
+        let (mut chain, mut parameters) = (generate_chain(u64::MAX, None), build_parameters(1 << 20, 4));
+        parameters.declarations.certificates = CertificateSchedule::from_interval(256).ok();
+        chain.genesis =
+            ChainBuilder::new(&parameters, 100.try_into().unwrap()).unwrap().get_genesis().clone();
+        chain.records[150..end_height - 1].iter_mut().for_each(|record| record.certificate = None);
+        let store = chain.open_store(&MemoryFileSystem::default());
+        store.append_headers(&chain.verify_headers(0..150)).unwrap();
+        let mut last_entry = None;
+        let result = store.visit_proof_headers(149, &mut |header, certificate| {
+            if last_entry.replace((header.height, certificate.is_some())).is_none() {
+                store.append_headers(&chain.verify_headers(150..end_height as u64)).unwrap();
+            }
+        });
+        result.unwrap();
+        assert!(expected_heights.iter().any(|&height| last_entry == Some((height, true))), "{last_entry:?}");
+    }
 }
 
 #[test]

@@ -51,7 +51,7 @@ impl From<Error> for Failure {
     }
 }
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 struct PostReply {
     next_height: Option<u64>,
     error: Option<String>,

@@ -107,7 +107,11 @@ pub(super) fn submit_blocks(context: &Context, mut source: impl Read + Seek) -> 
     // A later group has linked the staged headers of earlier ones, whose bodies can now be stored.
     if matches!(result, Err(SubmitError::Gap { .. })) && context.get_intact_next_height() > intact_next_height
     {
-        result = store_records(context, source);
+        result = store_records(context, &mut source);
+    }
+    if let Err(SubmitError::Gap { first_height, .. }) = result {
+        // The answer is the gap, whatever the records after it are.
+        _ = link_detached_records(context, first_height, source);
     }
     // Peers can fetch the blocks while this node syncs them.
     context.publish_changes();
@@ -134,6 +138,30 @@ pub(super) fn submit_blocks(context: &Context, mut source: impl Read + Seek) -> 
         }
         Err(error) => Err(error),
     }
+}
+
+/// Passes the headers of `source` to the detached chain, if they start above a gap and below an anchor.
+fn link_detached_records(
+    context: &Context,
+    first_height: u64,
+    source: impl Read + Seek,
+) -> Result<(), SubmitError> {
+    let intact_next_height = context.get_intact_next_height();
+    let staged_cursor = context.submitted_headers.get_end_cursor(intact_next_height);
+    if first_height <= staged_cursor.map_or(intact_next_height, |cursor| cursor.next_height) {
+        return Ok(());
+    }
+    let mut input = RecordInput::new(&*context.genesis.ledger, source)?;
+    let (mut chain, mut height) = (std::mem::take(&mut *context.detached_chain.lock()), first_height);
+    while input.has_records() && context.store.get_anchored_heights().contains(&height) {
+        let headers = Vec::from_iter(input.read_group()?.into_iter().map(|record| record.prefix.header));
+        height = height.saturating_add(headers.len() as u64);
+        if chain.link_headers(&context.store, &headers).map_err(BlockError::from)? {
+            break;
+        }
+    }
+    *context.detached_chain.lock() = chain;
+    Ok(())
 }
 
 /// Returns the heights of the records, which are not synced yet, and whether any has no certificate.
