@@ -69,7 +69,7 @@ for that proof, and runs only the audits that it needs.
 
 - An audit counts a slice that was copied under manifest keys after one true droplet. A stolen key can thus make it overestimate, and release the leaving
   node's slice, though never a raw body. Only the bodies can refute such a copy, and the node cannot download all history.
-- Certificate shards and repair droplets are not read back.
+- Certificate shards and repair droplets are not read back. The successor of an unsaved slice only announces as many certificates, and droplets of its own.
 - A restart of a successor restarts its readback, since its disk may be older. So does a reconnect of a drawn one, or of one without an address record.
 
 - **No loss bound under 112 nodes.** If each of `n` nodes stores 1.5% of history, 60% of them store `0.009 n` of it, which is less than the history
@@ -114,5 +114,5 @@ For any other epoch, as after an `import` on too few nodes, a named successor mu
 2. Start the replacement with that `--slice-id`. In a network of under 86 slices, `import` the archive with that id first.
 3. Name it as a `--successor`.
 
-Repair droplets are not handed over. A drain does not protect unsaved history against nodes that fail, so keep the archive until
+A drain does not protect unsaved history against nodes that fail, so keep the archive until
 `verify --archive` exits 0.

@@ -72,7 +72,7 @@ impl Protocol {
         let (is_drained, missing) = match drain.is_drained(node, peering, fetcher) {
             true if drain.is_custody_current(node) => (true, Vec::new()),
             true => (false, vec!["the data to hand over has just changed".to_owned()]),
-            false => (false, drain.list_missing(peering, fetcher)),
+            false => (false, drain.list_missing(node, peering, fetcher)),
         };
         DrainStatus { is_leaving, is_drained, missing, successors: Some(drain.successors.clone()) }
     }

@@ -23,6 +23,8 @@ struct DrainEvidence {
     proven_epochs: RangeSet<u64>,
     /// When each epoch was last proven or estimated to be saved.
     saved_times: RangeMap<u64, Duration>,
+    /// The epochs whose slices alone sufficed for a rebuild in the last audit, and when that ended.
+    rebuildable_epochs: (RangeSet<u64>, Duration),
 }
 
 #[derive(Debug, Default)]
@@ -78,6 +80,19 @@ impl Proofs {
             evidence.proven_epochs = &evidence.proven_epochs & saved_epochs;
             evidence.saved_times = saved_epochs.iter().map(|epochs| (epochs.clone(), now)).collect();
         }
+    }
+
+    pub(crate) fn record_rebuildable_epochs(&mut self, now: Duration, epochs: RangeSet<u64>) {
+        if let Some(evidence) = &mut self.drain_evidence {
+            evidence.rebuildable_epochs = (epochs, now);
+        }
+    }
+
+    /// The epochs that need no repair droplets, by a recent audit during the drain.
+    pub(crate) fn list_rebuildable_epochs(&self, now: Duration) -> RangeSet<u64> {
+        let result = self.drain_evidence.as_ref().map(|evidence| &evidence.rebuildable_epochs);
+        let recent = result.filter(|(_, time)| now < *time + EVIDENCE_LIFETIME);
+        recent.map(|(epochs, _)| epochs.clone()).unwrap_or_default()
     }
 
     /// Discards the proofs so far, which may count holders that have begun to leave since.

@@ -30,6 +30,7 @@ pub use crate::state::repair_lists::MAX_REPAIR_DROPLET_COUNT;
 use self::audit::Audit;
 use self::estimate::{Tallies, find_lowest};
 use self::imports::ImportRetention;
+use self::policy::are_slices_sufficient;
 use self::repair::Repairer;
 use self::report::AuditResult;
 use self::schedule::{AuditKind, AuditSchedule, iter_unconfirmed_epochs};
@@ -239,7 +240,8 @@ impl Coverage {
         let local = &node.local;
         // A node that has stored no slice has nothing to repair, and keeps searching for its first epoch.
         let lacks_only_idle_slices = local.get_missing_slices().iter().all(|epochs| {
-            needs.idle_epochs.gaps(epochs).next().is_none() && !local.get_inventory().slice_epochs.is_empty()
+            needs.idle_epochs.gaps(epochs).next().is_none()
+                && (!local.get_inventory().slice_epochs.is_empty() || peering.is_leaving())
         });
         let is_rebuilt_for_read = |epoch| {
             streams.iter_windows(local).any(|window| window.is_read && window.next_epoch == epoch)
@@ -470,6 +472,9 @@ impl Coverage {
                 node.proofs.estimated_epochs.remove(epoch..epoch + 1);
             }
             self.record_saved_epochs(node, peering, fetcher, actions, audit);
+            let epochs =
+                select_epochs(&result.tallies, |tally| are_slices_sufficient(&coding, tally.verified_count));
+            node.proofs.record_rebuildable_epochs(node.now.monotonic, epochs);
             // The repairs of the last conclusive audit continue. More would add to the load of busy holders.
             if !is_inconclusive {
                 self.repairer.plan_repairs(

@@ -56,6 +56,11 @@ fn scale_min_saved_slices(coding: &CodingParameters, percent: u32) -> u32 {
     coding.min_saved_slices.saturating_mul(percent).div_ceil(100).min(coding.slice_count)
 }
 
+/// Whether `slice_count` slices have half again the droplets of a rebuild, so that repair droplets can be minted anew.
+pub(super) fn are_slices_sufficient(coding: &CodingParameters, slice_count: u32) -> bool {
+    2 * slice_count * SLICE_DROPLET_COUNT >= 3 * u32::from(coding.symbol_count)
+}
+
 /// The probability with which a node repairs after an audit with these results.
 ///
 /// It is the fraction of the holders that must repair for the epoch to have as many droplets as it has at the

@@ -1,4 +1,4 @@
-//! When a leaving node audits the epochs of which it has only a slice.
+//! When a leaving node audits the epochs that it cannot prove or hand over raw.
 
 use std::time::Duration;
 
@@ -27,7 +27,7 @@ impl AuditTimer {
     /// Returns the epoch to audit now. Call it while no audit runs.
     pub(super) fn poll_epoch(&mut self, now: Duration, custody: &Custody, rng: &mut impl Rng) -> Option<u64> {
         if let Some(epoch) = self.epoch.take() {
-            let has_failed = custody.slice_epochs.contains(&epoch);
+            let has_failed = custody.list_audited_epochs().contains(&epoch);
             self.retry_delay = match has_failed {
                 true => (2 * self.retry_delay).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY),
                 false => Duration::ZERO,
@@ -36,7 +36,7 @@ impl AuditTimer {
         }
         if now >= self.retry_at {
             // The audit of any epoch covers the slices of the others.
-            self.epoch = custody.slice_epochs.iter().cloned().flatten().choose(rng);
+            self.epoch = custody.list_audited_epochs().into_iter().flatten().choose(rng);
         }
         self.epoch
     }

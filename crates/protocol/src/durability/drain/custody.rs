@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use cistern_code::SliceId;
-use cistern_code::certificates::{HeightMask, get_interval_heights};
+use cistern_code::certificates::{HeightMask, IntervalSummary, get_interval_heights};
 use rangemap::RangeSet;
 
 use crate::fetch::Peer;
@@ -31,6 +31,14 @@ pub(super) struct Custody {
     pub slice_epochs: RangeSet<u64>,
     /// Those of `slice_epochs` whose slice the store cannot read.
     pub lost_slice_epochs: RangeSet<u64>,
+    /// Those of `slice_epochs` that have repair droplets here, and too few slices for a rebuild without such droplets.
+    pub repair_epochs: RangeSet<u64>,
+    /// The certificates of which the store has only a shard.
+    coded_certificate_count: u64,
+    /// The sealed epochs with no trace of a slice. A copied one leaves none if its directory is hidden.
+    pub unknown_epochs: RangeSet<u64>,
+    /// The epochs of `body_heights` that are in the files of an archive. A drain deletes none, so an audit releases them.
+    archived_epochs: RangeSet<u64>,
 }
 
 impl Custody {
@@ -41,11 +49,19 @@ impl Custody {
             .max(inventory.required.hidden_end_height)
             .max(min_end_height);
         let (proven_epochs, saved_epochs) = node.proofs.list_drain_evidence(node.get_time());
-        for epochs in proven_epochs.iter().filter(|epochs| epochs.end <= local.get_epoch_count()) {
-            body_heights.remove(local.get_heights(epochs.start).start..local.get_heights(epochs.end - 1).end);
-        }
+        body_heights = subtract_ranges(&body_heights, &list_epoch_heights(local, &proven_epochs));
+        let archived_heights = list_epoch_heights(local, &(&inventory.archived_epochs & &saved_epochs));
+        body_heights = subtract_ranges(
+            &body_heights,
+            &subtract_ranges(&archived_heights, &inventory.required.raw_heights),
+        );
         let raw_epochs = RangeSet::from_iter(local.iter_contained_epochs(&body_heights));
-        let slice_epochs = subtract_ranges(&list_required_slices(local), &(&raw_epochs | &saved_epochs));
+        let (covered_epochs, required_epochs) = (&raw_epochs | &saved_epochs, list_required_slices(local));
+        let slice_epochs = subtract_ranges(&required_epochs, &covered_epochs);
+        // No peer counts on the slices of an unfinished copy.
+        let may_have_slices = local.role != Role::Reader && !node.is_provisional();
+        let sealed_epochs = 0..if may_have_slices { local.find_epoch(end_height) } else { 0 };
+        let rebuildable_epochs = node.proofs.list_rebuildable_epochs(node.get_time());
         let intervals = local.certificates.held_intervals.iter().cloned().flatten();
         let certificate_heights = BTreeMap::from_iter(
             (intervals.map(|interval| (interval, local.certificates.get_summary(interval).raw_heights)))
@@ -65,7 +81,11 @@ impl Custody {
             certificate_heights,
             slice: node.slice,
             lost_slice_epochs: subtract_ranges(&slice_epochs, &inventory.slice_epochs),
+            repair_epochs: subtract_ranges(&(&slice_epochs & &inventory.repair_epochs), &rebuildable_epochs),
             slice_epochs,
+            coded_certificate_count: local.certificates.status.coded_certificate_count,
+            unknown_epochs: (&covered_epochs | &required_epochs).gaps(&sealed_epochs).collect(),
+            archived_epochs: &raw_epochs & &inventory.archived_epochs,
         }
     }
 
@@ -75,6 +95,8 @@ impl Custody {
             == (other.end_height, other.slice, other.is_readable())
             && count_missing(&other.body_heights, &self.body_heights) == 0
             && count_missing(&other.slice_epochs, &self.slice_epochs) == 0
+            && count_missing(&other.repair_epochs, &self.repair_epochs) == 0
+            && count_missing(&other.unknown_epochs, &self.unknown_epochs) == 0
             && other.iter_extended_intervals(self).next().is_none()
     }
 
@@ -91,6 +113,29 @@ impl Custody {
         peer.announcement.slice == self.slice
             && !peer.is_provisional()
             && count_missing(&self.slice_epochs, &peer.announcement.slice_epochs) == 0
+    }
+
+    /// The epochs that an audit may release.
+    pub(super) fn list_audited_epochs(&self) -> RangeSet<u64> {
+        &(&self.slice_epochs | &self.unknown_epochs) | &self.archived_epochs
+    }
+
+    /// Whether `peer` announces the node's slice or the bodies of each of `unknown_epochs`.
+    pub(super) fn are_unknown_epochs_claimed(&self, local: &LocalChain, peer: &Peer) -> bool {
+        let has_same_id = peer.announcement.slice == self.slice && !peer.is_provisional();
+        let slice_epochs = if has_same_id { &peer.announcement.slice_epochs } else { &RangeSet::new() };
+        is_each_raw(local, &subtract_ranges(&self.unknown_epochs, slice_epochs), peer)
+    }
+
+    /// Whether `peer` announces repair droplets or the bodies of each of `repair_epochs`. Each node mints other droplets.
+    pub(super) fn are_repairs_claimed(&self, local: &LocalChain, peer: &Peer) -> bool {
+        is_each_raw(local, &subtract_ranges(&self.repair_epochs, &peer.announcement.repair_epochs), peer)
+    }
+
+    /// Whether `peer` announces as many certificates as the node has shards of, and fetches no further ones.
+    pub(super) fn are_shards_claimed(&self, peer: &Peer) -> bool {
+        let min_weight = self.coded_certificate_count * u64::from(IntervalSummary::HEIGHT_WEIGHT);
+        min_weight == 0 || !peer.is_syncing() && peer.announcement.certificate_weight >= min_weight
     }
 
     pub(super) fn list_certificates(&self, node: &NodeState, interval: u64) -> HeightMask {
@@ -123,6 +168,16 @@ fn iter_scheduled(
         heights.contains(height)
             && schedule.as_ref().is_none_or(|schedule| schedule.requires_certificate(height))
     })
+}
+
+fn list_epoch_heights(local: &LocalChain, epochs: &RangeSet<u64>) -> RangeSet<u64> {
+    let get_first_height = |epoch| local.get_heights(epoch).start;
+    let runs = epochs.iter().map(|epochs| get_first_height(epochs.start)..get_first_height(epochs.end));
+    runs.filter(|heights| !heights.is_empty()).collect()
+}
+
+fn is_each_raw(local: &LocalChain, epochs: &RangeSet<u64>, peer: &Peer) -> bool {
+    count_missing(&list_epoch_heights(local, epochs), &peer.announcement.raw_heights) == 0
 }
 
 fn list_required_heights(local: &LocalChain) -> RangeSet<u64> {

@@ -8,17 +8,40 @@ use super::custody::count_missing;
 use super::{Drain, find_named_peer};
 use crate::peers::Peering;
 use crate::state::fetcher::Fetcher;
+use crate::state::node::NodeState;
 
 impl Drain {
-    pub(crate) fn list_missing(&self, peering: &Peering, fetcher: &Fetcher) -> Vec<String> {
+    pub(crate) fn list_missing(&self, node: &NodeState, peering: &Peering, fetcher: &Fetcher) -> Vec<String> {
         let mut missing = self.describe_losses();
         missing.extend(self.describe_successors(peering, fetcher));
-        if self.lacks_slice_successor(peering, fetcher) {
+        let (custody, candidates) = (&self.custody, self.list_candidates(peering, fetcher));
+        if self.lacks_slice_successor(node, peering, fetcher) {
+            let claimant = candidates
+                .iter()
+                .find(|(_, peer)| !self.successors.is_empty() && custody.is_slice_claimed(peer));
+            missing.push(match claimant {
+                None => format!(
+                    "the node holds only a slice of {} epochs that it has not found saved: name a --successor that has them \
+                     with --slice-id {}, or add nodes until they are saved",
+                    count_missing(&custody.slice_epochs, &RangeSet::new()),
+                    custody.slice,
+                ),
+                Some((_, peer)) if !custody.are_repairs_claimed(&node.local, peer) => format!(
+                    "{} lacks repair droplets of {} epochs that may need them: run `cistern coverage --audit` there, or add nodes",
+                    peer.info.address,
+                    count_missing(&custody.repair_epochs, &peer.announcement.repair_epochs),
+                ),
+                Some((_, peer)) => format!("{} lacks certificates of which the node has a shard", peer.info.address),
+            });
+        }
+        if !custody.unknown_epochs.is_empty()
+            && !candidates.iter().any(|(_, peer)| custody.are_unknown_epochs_claimed(&node.local, peer))
+        {
             missing.push(format!(
-                "the node holds only a slice of {} epochs that it has not found saved: name a --successor that has them \
-                 with --slice-id {}, or add nodes until they are saved",
-                count_missing(&self.custody.slice_epochs, &RangeSet::new()),
-                self.custody.slice,
+                "the node finds no slice of {} sealed epochs that it has not found saved: mount `slices/` if that is missing, \
+                 name a --successor that has them raw or with --slice-id {}, or add nodes",
+                count_missing(&custody.unknown_epochs, &RangeSet::new()),
+                custody.slice,
             ));
         }
         missing

@@ -255,25 +255,33 @@ impl Drain {
         fetcher: &Fetcher,
         agrees: impl Fn(ConnectionId, &Peer) -> bool,
     ) -> bool {
-        if !self.custody.is_readable() || self.lacks_slice_successor(peering, fetcher) {
+        if !self.custody.is_readable() || self.lacks_slice_successor(node, peering, fetcher) {
             return false;
         }
         let candidates = self.list_candidates(peering, fetcher).into_iter();
-        let answers = Vec::from_iter(candidates.map(|(connection, peer)| (peer, agrees(connection, peer))));
+        let mut answers =
+            Vec::from_iter(candidates.map(|(connection, peer)| (peer, agrees(connection, peer))));
+        let has_unknown_epochs = |peer| self.custody.are_unknown_epochs_claimed(&node.local, peer);
         if !self.successors.is_empty() {
-            return answers.iter().filter(|(_, agrees)| *agrees).count() == self.successors.len();
+            return answers.iter().filter(|(_, agrees)| *agrees).count() == self.successors.len()
+                && answers.iter().any(|&(peer, _)| has_unknown_epochs(peer));
         }
+        answers.iter_mut().for_each(|(peer, agrees)| *agrees = *agrees && has_unknown_epochs(peer));
         node.get_time() >= self.started_at + REDIAL_TIME
             && is_draw_conclusive(node, peering, &answers, self.salt)
             || !peering.is_discovering() && is_majority_of_network(node, peering, &answers)
     }
 
     /// A drawn peer with the node's slice id is no successor for it, since one peer may be a liar.
-    fn lacks_slice_successor(&self, peering: &Peering, fetcher: &Fetcher) -> bool {
+    fn lacks_slice_successor(&self, node: &NodeState, peering: &Peering, fetcher: &Fetcher) -> bool {
         let mut named_peers =
             self.successors.iter().filter_map(|addresses| find_named_peer(peering, fetcher, addresses));
         !self.custody.slice_epochs.is_empty()
-            && !named_peers.any(|(_, peer)| self.custody.is_slice_claimed(peer))
+            && !named_peers.any(|(_, peer)| {
+                self.custody.is_slice_claimed(peer)
+                    && self.custody.are_repairs_claimed(&node.local, peer)
+                    && self.custody.are_shards_claimed(peer)
+            })
     }
 
     /// A leaving peer is temporary, so two nodes never drain to each other.

@@ -144,7 +144,8 @@ fn successor_must_send_the_raw_certificates_back() {
         network
             .events
             .push(Event::Outcome(Outcome::Certificate(CertificateOutcome::Changed(vec![(0, summary)]))));
-        assert_eq!(is_drained_after(network.add_holders(0..1, behavior), 20), behavior == Honest);
+        let slice = network.get_status().slice_id;
+        assert_eq!(is_drained_after(network.add_holders(slice..slice + 1, behavior), 20), behavior == Honest);
         assert!(network.requests.contains(&Request::Certificates { interval: 0, heights }));
     }
 }

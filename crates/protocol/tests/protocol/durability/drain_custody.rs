@@ -110,7 +110,8 @@ fn leaving_node_fetches_no_later_body_and_hands_over_any_that_it_gets() {
 fn certificate_that_arrives_after_its_readback_is_read_back_too() {
     let mut network = start_drain_with_inventory(1, Inventory::default());
     set_raw_certificates(&mut network, &[1]);
-    assert!(is_drained_after(network.add_holders(0..1, Honest), 5));
+    let slice = network.get_status().slice_id;
+    assert!(is_drained_after(network.add_holders(slice..slice + 1, Honest), 5));
     set_raw_certificates(&mut network, &[0, 1]);
     network.behaviors.insert(ConnectionId(1), Corrupt);
     assert!(!is_drained_after(&mut network, 5));
@@ -124,7 +125,8 @@ fn certificates_outside_the_schedule_need_no_successor() {
     set_raw_certificates(&mut network, &[3, 5]);
     network.run_for(1).protocol.start_drain(vec![vec![([127, 1, 1, 1], 1001).into()]]);
     let tip = create_stored_state(8, Inventory::default()).tip;
-    network.add_holders(0..1, Honest).edit_announcements(|announcement| announcement.tip = tip);
+    let slice = network.get_status().slice_id;
+    network.add_holders(slice..slice + 1, Honest).edit_announcements(|announcement| announcement.tip = tip);
     assert!(network.run_for(5).protocol.get_drain_status().is_drained);
     assert!(
         network
@@ -187,4 +189,59 @@ fn leaving_node_runs_no_audit_that_its_drain_does_not_need() {
     network.publish_inventory();
     network.step = Duration::from_millis(200);
     assert_eq!(network.run_for(500).get_status().coverage.audit_count, 1);
+}
+
+#[test]
+fn absent_slice_may_be_hidden_and_needs_an_audit_or_a_successor_with_its_epoch() {
+    for (id_offset, offers_raw, holder_count, expected) in
+        [(1, false, 0, false), (0, false, 0, true), (1, true, 0, true), (1, false, 12, true)]
+    {
+        let mut network = start_drain_with_inventory(1, Inventory::default());
+        network.add_peer(network.get_status().slice_id ^ id_offset, Honest, None, true, offers_raw);
+        let is_drained = is_drained_after(network.add_holders(100..100 + holder_count, Honest), 30);
+        assert_eq!(is_drained, expected, "{id_offset}, {offers_raw}, {holder_count}");
+        assert_eq!(describe_missing(&network).contains("no slice of 1 sealed epochs"), !expected);
+    }
+}
+
+#[test]
+fn repair_droplets_need_a_successor_that_has_minted_its_own_unless_the_slices_suffice() {
+    for (has_minted, holder_count, expected) in [(false, 0, false), (true, 0, true), (false, 3, true)] {
+        let inventory = Inventory { repair_epochs: create_set(0..1), ..create_inventory(0..0) };
+        let mut network = start_drain_with_inventory(1, inventory);
+        let slice = network.get_status().slice_id;
+        network.add_holders(slice..slice + 1, Honest).edit_announcements(|announcement| {
+            announcement.repair_epochs = create_set(0..u64::from(has_minted))
+        });
+        let is_drained = is_drained_after(network.add_holders(100..100 + holder_count, Honest), 30);
+        assert_eq!(is_drained, expected, "{has_minted}, {holder_count}: {}", describe_missing(&network));
+        assert_eq!(describe_missing(&network).contains("repair droplets of 1 epochs"), !expected);
+    }
+}
+
+#[test]
+fn successor_of_an_unsaved_slice_must_announce_the_coded_certificates() {
+    for (certificate_weight, expected) in [(0, false), (IntervalSummary::HEIGHT_WEIGHT.into(), true)] {
+        let mut network = start_drain_with_inventory(1, create_inventory(0..0));
+        let summary = IntervalSummary { coded_heights: HeightMask::from_iter([1]), ..Default::default() };
+        network
+            .events
+            .push(Event::Outcome(Outcome::Certificate(CertificateOutcome::Changed(vec![(0, summary)]))));
+        let slice = network.get_status().slice_id;
+        network
+            .add_holders(slice..slice + 1, Honest)
+            .edit_announcements(|announcement| announcement.certificate_weight = certificate_weight);
+        assert_eq!(is_drained_after(&mut network, 30), expected, "{}", describe_missing(&network));
+    }
+}
+
+#[test]
+fn archived_bodies_need_no_successor_once_an_audit_finds_them_saved() {
+    for (holder_count, expected) in [(2, false), (12, true)] {
+        let epochs = create_set(0..1);
+        let inventory =
+            Inventory { archived_epochs: epochs.clone(), saved_epochs: epochs, ..create_inventory(0..2) };
+        let mut network = start_drain_with_inventory(1, inventory);
+        assert_eq!(is_drained_after(network.add_holders(100..100 + holder_count, Honest), 30), expected);
+    }
 }
