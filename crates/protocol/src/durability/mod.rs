@@ -15,7 +15,7 @@ mod tour;
 mod transfer_durations;
 
 pub use drain::DrainStatus;
-pub(crate) use drain::{Drain, find_sync_end_height, list_abandoned_epochs, list_handover_heights};
+pub(crate) use drain::{Drain, find_sync_end_height, list_handover_heights};
 pub(crate) use postponement::Postponement;
 pub(crate) use pruning::Pruner;
 pub(crate) use retention::Retention;

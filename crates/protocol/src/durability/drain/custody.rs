@@ -115,6 +115,15 @@ impl Custody {
             && count_missing(&self.slice_epochs, &peer.announcement.slice_epochs) == 0
     }
 
+    /// The epochs whose slice the node fetches: to prove its bodies of them saved, or because it has lost that slice.
+    pub(super) fn list_fetched_epochs(&self, local: &LocalChain) -> RangeSet<u64> {
+        let runs = self
+            .body_heights
+            .iter()
+            .map(|heights| local.find_epoch(heights.start)..local.find_epoch(heights.end - 1) + 1);
+        runs.chain(self.lost_slice_epochs.iter().cloned()).collect()
+    }
+
     /// The epochs that an audit may release.
     pub(super) fn list_audited_epochs(&self) -> RangeSet<u64> {
         &(&self.slice_epochs | &self.unknown_epochs) | &self.archived_epochs
@@ -202,16 +211,6 @@ pub(crate) fn find_sync_end_height(local: &LocalChain, may_complete_epoch: bool)
     let end_height = required_heights.last().map_or(0, |heights| heights.end).max(slice_end_height);
     let last_epoch = local.get_epoch(local.find_epoch(end_height)).filter(|_| !may_complete_epoch);
     last_epoch.map_or(end_height, |epoch| epoch.first_height)
-}
-
-/// The epochs that a leaving node lacks, and of which it has never held anything. An unfinished join would delay its audits.
-pub(crate) fn list_abandoned_epochs(local: &LocalChain) -> RangeSet<u64> {
-    let mut epochs =
-        subtract_ranges(&RangeSet::from_iter(local.get_missing_slices()), &list_required_slices(local));
-    for heights in list_required_heights(local) {
-        epochs.remove(local.find_epoch(heights.start)..local.find_epoch(heights.end - 1) + 1);
-    }
-    epochs
 }
 
 pub(super) fn count_missing(required: &RangeSet<u64>, present: &RangeSet<u64>) -> u64 {

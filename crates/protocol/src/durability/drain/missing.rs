@@ -44,6 +44,11 @@ impl Drain {
                 custody.slice,
             ));
         }
+        missing.extend(
+            fetcher
+                .get_local_error(node.get_time())
+                .map(|error| format!("the node has a local error: {error}")),
+        );
         missing
     }
 

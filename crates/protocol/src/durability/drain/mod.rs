@@ -16,16 +16,18 @@ use std::time::Duration;
 
 use cistern_code::Buffer;
 use rand::Rng;
+use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use self::audits::AuditTimer;
+pub(crate) use self::custody::find_sync_end_height;
 use self::custody::{Custody, count_missing};
-pub(crate) use self::custody::{find_sync_end_height, list_abandoned_epochs};
 pub(crate) use self::handover::list_handover_heights;
 use self::quorum::{is_draw_conclusive, is_majority_of_network};
 use self::readback::Readback;
 use crate::fetch::{Peer, PendingRequest};
 use crate::peers::Peering;
+use crate::ranges::subtract_ranges;
 use crate::state::fetcher::Fetcher;
 use crate::state::holders::is_dialable;
 use crate::state::node::NodeState;
@@ -101,6 +103,12 @@ impl Drain {
     pub(crate) fn find_lost_epoch(&self, node: &NodeState) -> Option<u64> {
         let epoch = node.local.find_epoch(self.custody.lost_heights.first()?.start);
         (epoch < node.local.get_epoch_count()).then_some(epoch)
+    }
+
+    /// The missing slices that the drain does not need. An unfinished join or a full disk would delay its audits.
+    pub(crate) fn list_abandoned_epochs(&self, node: &NodeState) -> RangeSet<u64> {
+        let missing_epochs = RangeSet::from_iter(node.local.get_missing_slices());
+        subtract_ranges(&missing_epochs, &self.custody.list_fetched_epochs(&node.local))
     }
 
     /// Makes the next audit due at once.

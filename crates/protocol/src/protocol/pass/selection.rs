@@ -1,6 +1,6 @@
 //! Selecting the sealed epochs to fetch, from what the store, the streams and the durability checks need.
 
-use crate::durability::{list_abandoned_epochs, list_handover_heights};
+use crate::durability::list_handover_heights;
 use crate::history::admission::Preemption;
 use crate::protocol::Protocol;
 use crate::state::repair_lists::request_repair_lists;
@@ -17,7 +17,7 @@ impl Protocol {
         self.postponement.review_epochs(node, fetcher, &self.streams, deferred_epochs);
         let is_coverage_running = self.coverage.is_running();
         let abandoned_epochs =
-            if peering.is_leaving() { list_abandoned_epochs(&node.local) } else { Default::default() };
+            self.drain.as_ref().map(|drain| drain.list_abandoned_epochs(node)).unwrap_or_default();
         let postponed_epochs =
             &self.postponement.get_postponed_epochs(is_coverage_running) | &abandoned_epochs;
         self.needs.preemption = Preemption { postponed_epochs, is_coverage_running, ..self.needs.preemption };

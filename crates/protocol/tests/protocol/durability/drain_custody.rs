@@ -245,3 +245,14 @@ fn archived_bodies_need_no_successor_once_an_audit_finds_them_saved() {
         assert_eq!(is_drained_after(network.add_holders(100..100 + holder_count, Honest), 30), expected);
     }
 }
+
+#[test]
+fn node_that_cannot_store_the_slice_of_its_last_bodies_is_drained() {
+    let mut network = Network::new(2, create_inventory(2..3));
+    (network.answers_pings, network.is_slice_write_failing, network.prune_failure_count) =
+        (true, true, u32::MAX);
+    network.protocol.start_drain(vec![vec![([127, 1, 1, 1], 1001).into()]]);
+    let tip = create_stored_state(4, Inventory::default()).tip;
+    network.add_holders(100..112, Honest).edit_announcements(|announcement| announcement.tip = tip);
+    assert!(network.run_for(60).protocol.get_drain_status().is_drained, "{}", describe_missing(&network));
+}
