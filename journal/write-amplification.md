@@ -37,3 +37,17 @@ A script replayed each design's writes and syncs on the same volume:
 Only the last row is clearly under 3. It writes each body twice, which 2 MB blocks would have to bypass, and the loss of one file would hide
 the loss of confirmed blocks. The five extra pages are what detects such a loss, so they stay. A ledger that posts two such blocks at a time
 halves the fixed part.
+
+## Sector backups
+
+[They](bugs/torn_sector_loses_confirmed_blocks.md) add a page for the tip and one for the log. The fed node's ratio has two values, by how many
+extents ext4 happens to give the log: with four, each append creates and removes a block of the extent tree.
+
+| Design | Fed node | Follower |
+| --- | --- | --- |
+| No backups | 3.9 or 4.4 | 1.4 |
+| Backups in files that grow with their contents (one run) | 5.2 | 1.7 |
+| Backups in files of a fixed length | 4.4 or 4.9 | 1.7 |
+| **That, and a raw log with many small syncs preallocates 256 KiB** | 4.2 or 4.4 | 1.7 |
+
+The preallocation leaves up to 256 KiB allocated beyond the end of such a log until it is pruned.

@@ -79,6 +79,11 @@ impl Directory {
         self.mode != AccessMode::ReadOnly
     }
 
+    /// Returns whether syncs reach the disk.
+    pub fn is_durable(&self) -> bool {
+        self.mode == AccessMode::Durable
+    }
+
     pub fn check_writable(&self) -> Result<()> {
         if self.is_writable() { Ok(()) } else { Err(StoreError::ReadOnly) }
     }
@@ -411,7 +416,7 @@ impl Directory {
     }
 
     fn wrap_handle(&self, handle: Box<dyn FileHandle>, id: &FileId, path: PathBuf) -> File {
-        File::new(handle, (id.clone(), path), self.mode == AccessMode::Durable, self.faults.clone())
+        File::new(handle, (id.clone(), path), self.is_durable(), self.faults.clone())
     }
 }
 

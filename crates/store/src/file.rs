@@ -88,6 +88,10 @@ impl File {
         self.run_write("allocate", || self.handle.allocate_range(offset, byte_count))
     }
 
+    pub fn preallocate_range(&self, offset: u64, byte_count: u64) -> Result<()> {
+        self.run_write("allocate", || self.handle.preallocate_range(offset, byte_count))
+    }
+
     pub fn deallocate_range(&self, offset: u64, byte_count: u64) -> Result<()> {
         let deallocate = || self.handle.deallocate_range(offset, byte_count);
         let result = self.faults.pending_calls.run_call("deallocate", deallocate);

@@ -4,6 +4,7 @@
 //! format                     the genesis to which the directory belongs      record
 //! identity.key               the node's secret key                           record
 //! superblock, .1, .2         the node's state, and what it must hold         record
+//! <n>.sectors                copies of the sectors that writes may destroy   frames
 //! blobs/<name>               the node's own state, such as the address book  record
 //! headers/<pack>.pack        closed header segments                          frame log
 //! headers/epochs             epoch summaries                                 frame log
@@ -54,10 +55,11 @@ pub(crate) enum FileKind {
     Superblock = 19,
     KeyManifest = 20,
     Statements = 21,
+    SectorBackup = 22,
 }
 
 impl FileKind {
-    pub const ALL: [Self; 22] = [
+    pub const ALL: [Self; 23] = [
         Self::Format,
         Self::Identity,
         Self::State,
@@ -80,6 +82,7 @@ impl FileKind {
         Self::Superblock,
         Self::KeyManifest,
         Self::Statements,
+        Self::SectorBackup,
     ];
 
     /// The records that identify a directory. Every release accepts any of them in place of a lost `format`, so
@@ -94,6 +97,7 @@ impl FileKind {
             Self::Identity => ("", "identity.key"),
             Self::Superblock => ("", "superblock"),
             Self::State => ("", "state"),
+            Self::SectorBackup => ("", ".sectors"),
             Self::Blob => ("blobs", ""),
             Self::HeaderPack => ("headers", ".pack"),
             Self::EpochLog => ("headers", "epochs"),

@@ -102,6 +102,10 @@ pub trait FileHandle: Send + Sync {
     fn set_length(&self, length: u64) -> io::Result<()>;
     /// Allocates disk space for `byte_count` bytes from `offset`, if the file system can. `byte_count` is not 0.
     fn allocate_range(&self, offset: u64, byte_count: u64) -> io::Result<()>;
+    /// Like [`allocate_range`](Self::allocate_range), and keeps the length of the file. It is only an optimization.
+    fn preallocate_range(&self, _offset: u64, _byte_count: u64) -> io::Result<()> {
+        Ok(())
+    }
     /// Frees the space of `byte_count` bytes from `offset`, which then read as zeros, if the file system can.
     fn deallocate_range(&self, offset: u64, byte_count: u64) -> io::Result<()>;
     /// Makes the contents and the length durable. After a failure, as on Linux, earlier writes may
@@ -414,6 +418,10 @@ impl FileHandle for File {
 
     fn allocate_range(&self, offset: u64, byte_count: u64) -> io::Result<()> {
         ignore_unsupported(fallocate(self, FallocateFlags::empty(), offset, byte_count))
+    }
+
+    fn preallocate_range(&self, offset: u64, byte_count: u64) -> io::Result<()> {
+        ignore_unsupported(fallocate(self, FallocateFlags::KEEP_SIZE, offset, byte_count))
     }
 
     fn deallocate_range(&self, offset: u64, byte_count: u64) -> io::Result<()> {

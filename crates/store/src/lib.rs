@@ -23,6 +23,7 @@ mod ownership;
 mod pending_calls;
 mod raw;
 mod read_faults;
+mod sector_backup;
 mod slice_file;
 mod slices;
 mod store;

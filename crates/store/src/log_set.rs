@@ -1,7 +1,7 @@
 //! The frame logs of one kind, of which a bounded number are open.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Range, RangeBounds};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -12,6 +12,7 @@ use crate::file_cache::FileCache;
 use crate::file_id::{FileId, FileKind};
 use crate::format::FormatError;
 use crate::frame_log::FrameLog;
+use crate::sector_backup::{list_targets, remove_backups};
 
 pub(crate) struct LogSet {
     directory: Arc<Directory>,
@@ -97,9 +98,19 @@ impl LogSet {
 
     /// The caller excludes concurrent appends to this log.
     pub fn remove_log(&self, index: u64) -> Result<()> {
-        self.directory.remove_file(&FileId::new(self.kind, index))?;
+        let id = FileId::new(self.kind, index);
+        self.directory.remove_file(&id)?;
+        remove_backups(&self.directory, &id);
         self.close_log(index);
         Ok(())
+    }
+
+    /// Removes the sector backups of the synced logs among `indices`.
+    pub fn remove_sector_backups(&self, indices: impl RangeBounds<u64>) {
+        let targets = list_targets(&self.directory).into_iter();
+        for target in targets.filter(|id| id.kind == self.kind && indices.contains(&id.index)) {
+            _ = self.get_log(target.index).map(|log| log.remove_sector_backups());
+        }
     }
 
     fn close_log(&self, index: u64) {

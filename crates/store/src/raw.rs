@@ -191,6 +191,7 @@ impl RawStore {
             self.logs.sync_log(epoch).map_err(|error| self.record_damage(error, epoch))?;
         }
         for epoch in complete_epochs {
+            self.logs.remove_sector_backups(epoch..=epoch);
             if self.unmarked_epochs.lock().remove(&epoch)
                 && let Err(error) = self.directory.create_file(&FileId::new(FileKind::RawMarker, epoch))
             {
@@ -198,6 +199,11 @@ impl RawStore {
             }
         }
         Ok(())
+    }
+
+    pub fn remove_sector_backups(&self) {
+        let _guard = self.removal_lock.read();
+        self.logs.remove_sector_backups(..);
     }
 
     pub fn remove_epoch(&self, epoch: u64) -> Result<()> {

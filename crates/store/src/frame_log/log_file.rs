@@ -189,7 +189,7 @@ pub(super) fn write_file_header(file: &File, preamble: &Preamble, synced_length:
 }
 
 /// The preamble needs no check here, because each frame header's checksum covers the expected one.
-fn read_synced_length(file: &File) -> Result<u64> {
+pub(super) fn read_synced_length(file: &File) -> Result<u64> {
     let mut bytes = [0; 12];
     file.read_bytes(PREAMBLE_BYTES as u64, &mut bytes)?;
     let (length_bytes, checksum) = bytes.split_first_chunk::<8>().expect("12 bytes contain 8");

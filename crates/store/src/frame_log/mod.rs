@@ -4,6 +4,7 @@
 //! media error, or whose confirmed frames are not all reachable, gets no further frames, because it may hold
 //! the only copy of them. The log continues in a file of the next generation, and reads from all of them.
 
+mod backup;
 mod detachment;
 mod device_copy;
 mod index;
@@ -20,14 +21,21 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::{Mutex, RwLock};
 use rangemap::RangeSet;
 
+pub(crate) use self::backup::{check_frames, restore_file_header};
 use self::index::FrameIndex;
 use self::log_file::{AddFrame, FIRST_FRAME_OFFSET, FrameLocation, Scan, write_file_header};
 use crate::directory::Directory;
 use crate::error::{Result, StoreError, catch_damage};
 use crate::file::File;
-use crate::file_id::FileId;
+use crate::file_id::{FileId, FileKind};
 use crate::file_system::OpenMode;
 use crate::format::{FRAME_HEADER_BYTES, FormatError, FrameHeader, Preamble};
+
+/// A raw log that has had this many syncs of at most `MAX_SMALL_SYNC_BYTES` allocates `PREALLOCATION_BYTES` at a time.
+/// An allocation in each sync adds two pages to its commit of ext4's journal (`journal/write-amplification.md`).
+const MIN_SMALL_SYNC_COUNT: u64 = 32;
+const MAX_SMALL_SYNC_BYTES: u64 = 32 << 10;
+const PREALLOCATION_BYTES: u64 = 256 << 10;
 
 /// Returns the length of a file with `frame_count` frames, whose payloads have `payload_bytes` in total.
 pub(crate) fn compute_log_length(frame_count: u64, payload_bytes: u64) -> u64 {
@@ -42,6 +50,11 @@ struct Writer {
     /// The end of the last valid frame.
     length: u64,
     synced_length: u64,
+    /// The length of `file` for which this process last backed up its sectors, or 0.
+    backup_length: u64,
+    small_sync_count: u64,
+    /// The end of the space that this process has preallocated for `file`.
+    allocated_length: u64,
     /// The frames that the next sync makes durable, in order. They may lie in files of earlier generations.
     unsynced_frames: Vec<FrameLocation>,
     /// Bytes beyond `length` may exist.
@@ -62,6 +75,20 @@ impl Writer {
 
     fn contains_frame(&self, location: &FrameLocation) -> bool {
         self.file.as_ref().is_some_and(|file| Arc::ptr_eq(file, &location.file))
+    }
+
+    /// Call it at the end of a sync, before `synced_length` advances.
+    fn preallocate_space(&mut self, file: &File) {
+        if self.length.saturating_sub(self.synced_length) > MAX_SMALL_SYNC_BYTES {
+            return;
+        }
+        self.small_sync_count += 1;
+        if self.small_sync_count >= MIN_SMALL_SYNC_COUNT
+            && self.length + MAX_SMALL_SYNC_BYTES > self.allocated_length
+        {
+            self.allocated_length = self.length + PREALLOCATION_BYTES;
+            _ = file.preallocate_range(self.length, PREALLOCATION_BYTES);
+        }
     }
 
     /// Returns whether `file` ends before its last frame does. A scan could not reach a frame appended to it.
@@ -112,7 +139,7 @@ impl FrameLog {
             needs_truncation: scan.file_length != length,
             needs_rewrite: is_dirty,
             needs_directory_sync: is_dirty,
-            is_new: false,
+            ..Writer::default()
         };
         Ok(Self {
             preamble: directory.get_preamble(&id),
@@ -255,8 +282,13 @@ impl FrameLog {
         if writer.needs_directory_sync {
             self.directory.sync_subdirectory(self.id.kind)?;
         }
+        self.back_up_sectors(&file, writer.length);
+        writer.backup_length = writer.length;
         write_file_header(&file, &self.preamble, writer.length)?;
         file.sync_data()?;
+        if self.id.kind == FileKind::RawLog {
+            writer.preallocate_space(&file);
+        }
         writer.synced_length = writer.length;
         writer.unsynced_frames = Vec::new();
         (writer.needs_rewrite, writer.needs_directory_sync, writer.is_new) = (false, false, false);
@@ -334,6 +366,10 @@ impl FrameLog {
             };
             return Ok(file);
         };
+        if writer.backup_length != writer.synced_length {
+            self.back_up_sectors(&file, writer.synced_length);
+            writer.backup_length = writer.synced_length;
+        }
         if writer.needs_truncation {
             // Synced at once: after a power loss, stale bytes must not follow a new frame.
             file.set_length(writer.length)?;

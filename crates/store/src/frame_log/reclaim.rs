@@ -78,6 +78,7 @@ impl FrameLog {
         }
         for (scan, length) in truncations {
             let Some(file) = &scan.file else { continue };
+            self.back_up_sectors(file, length);
             file.set_length(length)?;
             self.directory.record_length(&file.id, Some(length));
             write_file_header(file, &self.preamble, scan.synced_length.min(length))?;

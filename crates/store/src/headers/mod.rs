@@ -32,6 +32,7 @@ use rangemap::RangeSet;
 use self::certificate_queue::CertificateQueue;
 use self::segment::{HeaderSegment, get_segment_heights, split_heights};
 use self::tip::{ChainState, HeaderTip, PAGE_EPOCH_COUNT};
+pub(crate) use self::tip_file::read_tip_end_height;
 use self::tip_file::{StoredTip, WrittenTip, read_tip, sync_frames};
 use crate::certificates::CertificateFiles;
 use crate::directory::Directory;
@@ -39,6 +40,7 @@ use crate::error::{Damage, LostData, Result, StoreError, catch_damage};
 use crate::file_id::{FileId, FileKind};
 use crate::format::{self, FormatError};
 use crate::log_set::LogSet;
+use crate::sector_backup::remove_backups;
 
 const PACK_SEGMENT_COUNT: u64 = 1024;
 /// Covers 8 million headers.
@@ -218,6 +220,7 @@ impl HeaderStore {
             written_tip.append_frame(&self.directory, &durable_segment, &tip.open_segment).ok()?
         });
         let written_tip = appended_tip.map_or_else(|| self.replace_tip(&tip, &mut durable_page_count), Ok)?;
+        written_tip.back_up_sector(&self.directory);
         *self.written_tip.lock() = Some(written_tip);
         *self.durable_segment.lock() = Some(Arc::new(tip.open_segment));
         self.durable_height.store(next_height, Ordering::SeqCst);
@@ -237,6 +240,15 @@ impl HeaderStore {
             }
         }
         Ok(())
+    }
+
+    /// The next sync replaces the tip, since an append needs the backup.
+    pub fn remove_sector_backups(&self) {
+        let _guard = self.durable_page_count.lock();
+        self.written_tip.lock().take();
+        remove_backups(&self.directory, &FileKind::HeaderTip.into());
+        self.packs.remove_sector_backups(..);
+        self.epoch_log.remove_sector_backups(..);
     }
 
     fn is_tip_intact(&self) -> Result<bool> {

@@ -8,11 +8,12 @@
 //! Crash behavior: the record is replaced atomically. A frame overwrites only zeros, and a reader ends at the first
 //! invalid one. Damage to a frame thus leaves an older tip, which the superblock reveals.
 
-use crate::directory::Directory;
+use crate::directory::{Directory, StagedFile};
 use crate::error::{Result, catch_damage};
 use crate::file_id::{FileId, FileKind};
 use crate::file_system::OpenMode;
 use crate::format::{self, FRAME_HEADER_BYTES, FormatError, FrameHeader, Preamble};
+use crate::sector_backup::{PatchedFile, SectorCopy, get_sector_offset, write_backup};
 
 use super::segment::HeaderSegment;
 use super::tip::HeaderTip;
@@ -33,6 +34,12 @@ pub(super) fn read_tip(directory: &Directory, id: &FileId) -> Result<Option<Stor
     let Some(bytes) = directory.read_file(id)? else { return Ok(None) };
     let tip = parse_tip(&bytes, &directory.get_preamble(id));
     tip.map(Some).map_err(|cause| directory.describe_damage(id, cause))
+}
+
+/// Returns the height after the last header that the tip `file` has intact.
+pub(crate) fn read_tip_end_height(file: &PatchedFile, preamble: &Preamble) -> Result<u64> {
+    let tip = parse_tip(&file.read_range(0..file.length)?, preamble);
+    tip.map(|tip| tip.segment.get_heights().end).map_err(|cause| file.file.describe_damage(cause))
 }
 
 fn parse_tip(bytes: &[u8], preamble: &Preamble) -> Result<StoredTip, FormatError> {
@@ -57,7 +64,12 @@ pub(super) fn sync_frames(directory: &Directory) -> Result<()> {
             directory.read_file(&id)?.zip(directory.open_file(&id, OpenMode::ReadWrite)?)
     {
         let offset = format::parse_record_length(&bytes).map_err(|cause| file.describe_damage(cause))?;
-        file.write_bytes(offset, bytes.get(offset as usize..).unwrap_or_default())?;
+        let frames = bytes.get(offset as usize..).unwrap_or_default();
+        // An overwrite puts confirmed sectors in flight, so it is only for a disk that refuses a replacement.
+        if !frames.is_empty() && directory.stage_file(&id, &[&bytes]).and_then(StagedFile::commit).is_ok() {
+            return directory.sync_subdirectory(id.kind);
+        }
+        file.write_bytes(offset, frames)?;
         file.sync_data()?;
     }
     Ok(())
@@ -67,6 +79,8 @@ pub(super) fn sync_frames(directory: &Directory) -> Result<()> {
 pub(super) struct WrittenTip {
     byte_count: usize,
     checksum: u32,
+    /// The bytes that share a sector with the next frame.
+    last_sector_bytes: Vec<u8>,
 }
 
 impl WrittenTip {
@@ -78,7 +92,14 @@ impl WrittenTip {
     }
 
     fn new(bytes: &[u8]) -> Self {
-        Self { byte_count: bytes.len(), checksum: crc_fast::crc32_iscsi(bytes) }
+        let last_sector_bytes = bytes[get_sector_offset(bytes.len() as u64) as usize..].to_vec();
+        Self { byte_count: bytes.len(), checksum: crc_fast::crc32_iscsi(bytes), last_sector_bytes }
+    }
+
+    /// Call it before the next frame is appended.
+    pub fn back_up_sector(&self, directory: &Directory) {
+        let (offset, bytes) = (get_sector_offset(self.byte_count as u64), self.last_sector_bytes.clone());
+        write_backup(directory, &FileKind::HeaderTip.into(), || Ok(vec![SectorCopy { offset, bytes }]));
     }
 
     /// Returns the contents, or `None` if they have changed.

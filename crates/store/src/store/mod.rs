@@ -55,6 +55,7 @@ use crate::node_state::{NodeStateStore, get_blob_id};
 use crate::options::{AccessMode, StoreOptions};
 use crate::ownership;
 use crate::raw::RawStore;
+use crate::sector_backup::restore_sectors;
 use crate::slices::{SliceStore, read_slice_ids};
 use crate::superblock::{Copies, SliceStatus, SuperblockStore};
 
@@ -170,6 +171,9 @@ impl Store {
         {
             let path = directory.get_path(&FileKind::Superblock.into());
             startup_damage.push(Damage { path, cause: FormatError::MissingFile, lost: LostData::Contents });
+        }
+        if directory.is_writable() {
+            restore_sectors(&directory);
         }
         let headers = Arc::new(HeaderStore::open(directory.clone(), genesis, &mut startup_damage)?);
         let last_interval = cistern_code::certificates::get_interval(headers.get_next_height());
@@ -325,7 +329,13 @@ impl Store {
     /// Like [`sync`](Self::sync), and leaves the files as closing the store does.
     pub fn sync_and_compact(&self) -> Result<()> {
         // A failed compaction leaves the durable frames.
-        self.sync().map(|()| _ = self.headers.compact_tip())
+        self.sync().map(|()| _ = self.headers.compact_tip())?;
+        if self.directory.has_files(&[FileKind::SectorBackup]) {
+            self.headers.remove_sector_backups();
+            self.raw.remove_sector_backups();
+            _ = self.directory.sync_subdirectory(FileKind::SectorBackup);
+        }
+        Ok(())
     }
 
     /// The part of [`sync`](Self::sync) that makes headers and bodies durable. It omits the superblock, by which a later

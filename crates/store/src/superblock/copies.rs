@@ -26,6 +26,9 @@ const MAX_COPY_BYTES: usize = 200 << 10;
 #[derive(Default)]
 pub(crate) struct Copies {
     sequence_numbers: [Option<u64>; COPY_COUNT],
+    /// Whether each copy is valid, and may protect the overwrite of another. An interrupted update can leave all but one
+    /// in flight, and then their sequence numbers differ.
+    is_synced: [bool; COPY_COUNT],
     next_sequence_number: u64,
     /// Whether no copy was valid, and any may become readable again.
     needs_preservation: bool,
@@ -65,6 +68,8 @@ impl Copies {
                 Err(damage) => copy_damage.push(damage),
             }
         }
+        let [first, second, third] = copies.sequence_numbers;
+        copies.is_synced.fill(first.is_some() && first == second && second == third);
         copy_damage.retain(|_| newest.is_none());
         copies.needs_preservation = copy_damage.iter().any(|damage| !damage.cause.is_permanent());
         damage.extend(copy_damage);
@@ -91,15 +96,25 @@ impl Copies {
             // A torn overwrite must not destroy the only valid copy.
             let id = get_copy_id(index);
             let may_overwrite = (0..COPY_COUNT)
-                .any(|other| other != index && self.sequence_numbers[other].is_some())
+                .any(|other| other != index && self.sync_valid_copy(directory, other))
                 || directory.has_intact_record(&id).is_ok_and(|is_intact| !is_intact);
             let result = write_copy(directory, &id, &record, may_overwrite);
             if result.is_ok() || may_overwrite {
                 self.sequence_numbers[index] = result.is_ok().then_some(sequence_number);
+                self.is_synced[index] = result.is_ok();
             }
             first_error = first_error.or(result.err());
         }
         first_error.filter(|_| !self.sequence_numbers.contains(&Some(sequence_number))).map_or(Ok(()), Err)
+    }
+
+    /// Returns whether the copy `index` is valid and durable.
+    fn sync_valid_copy(&mut self, directory: &Directory, index: usize) -> bool {
+        if self.sequence_numbers[index].is_some() && !self.is_synced[index] {
+            let file = directory.open_file(&get_copy_id(index), OpenMode::Read);
+            self.is_synced[index] = matches!(file, Ok(Some(file)) if file.sync_data().is_ok());
+        }
+        self.is_synced[index]
     }
 
     /// Returns whether every copy exists, and has the result of the last write.

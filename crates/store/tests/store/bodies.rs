@@ -163,7 +163,10 @@ fn frame_inside_a_partly_written_body_is_never_loaded() {
         records.push(builder.append_block(height * 5000, body.into(), true));
     }
     let chain = Chain::from_records(builder.get_genesis(), records);
+    let file_system = MemoryFileSystem::default();
     let store = chain.open_with_headers(&file_system);
+    chain.write_bodies(&store, [0]);
+    store.sync().unwrap();
     let payload_write_index = file_system.get_write_count() + 1;
     file_system.set_faults(Faults {
         failing_writes: payload_write_index..payload_write_index + 1,

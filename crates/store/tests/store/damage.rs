@@ -176,10 +176,12 @@ fn deleted_records_are_written_again_from_memory() {
     let store = chain.open_store(&file_system);
     store.append_headers(&chain.verify_headers(0..100)).unwrap();
     store.sync().unwrap();
+    file_system.delete_sector_backups();
     let expected_files = file_system.list_files();
     for name in ["headers/0000000001.partial", "headers/tip"] {
         file_system.delete_file(name);
         store.scrub_headers(0..100).and_then(|()| store.sync()).unwrap();
+        file_system.delete_sector_backups();
         assert!(file_system.list_files() == expected_files, "{name}");
     }
 }
@@ -213,6 +215,7 @@ fn all_bodies_of_a_zeroed_log_are_reported_once_one_is_found() {
     assert!(store.read_body(0, &pool).is_err());
     chain.write_bodies(&store, 0..1);
     store.sync().unwrap();
+    file_system.delete_sector_backups();
     let reopened = chain.open_store(&file_system.copy_after_kill());
     store.scrub_bodies(0..1, &pool).unwrap();
     for store in [store, reopened] {

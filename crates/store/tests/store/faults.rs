@@ -23,7 +23,11 @@ fn run_until_crash(
     write_index: u64,
     promises: &mut Promises,
 ) {
-    file_system.set_faults(Faults { failing_writes: write_index..u64::MAX, ..Default::default() });
+    file_system.set_faults(Faults {
+        failing_writes: write_index..u64::MAX,
+        keeps_disk_before_failure: true,
+        ..Default::default()
+    });
     let store = Store::open_with(ROOT, &workload.chain.genesis, build_options(file_system));
     let result = store.and_then(|store| workload.run_steps(&store, promises));
     assert!(matches!(result, Ok(()) | Err(StoreError::Io { .. })), "{result:?}");
@@ -48,6 +52,21 @@ fn power_loss_at_any_write_loses_nothing_confirmed() {
                 &file_system.copy_after_power_loss(probability, write_index),
                 &promises,
             );
+        }
+    }
+}
+
+#[test]
+fn destroyed_sectors_at_any_write_lose_nothing_confirmed() {
+    let workload = Workload::new();
+    for write_index in list_write_indices(&workload) {
+        let (file_system, mut promises) = (MemoryFileSystem::default(), Promises::default());
+        run_until_crash(&workload, &file_system, write_index, &mut promises);
+        for probability in [0.0, 0.6] {
+            println!("write_index {write_index}, probability {probability}");
+            let file_system =
+                file_system.copy_before_failure().copy_after_destructive_power_loss(probability, write_index);
+            assert_recovery(&workload, &file_system, &promises);
         }
     }
 }

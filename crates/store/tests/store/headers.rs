@@ -183,7 +183,7 @@ fn open_with_tip_frames(chain: &Chain, file_system: &MemoryFileSystem, end_heigh
 #[test]
 fn synced_header_is_appended_to_the_tip_and_survives_a_power_loss_at_any_write() {
     let chain = Chain::with_handovers(60);
-    for write_count in 0..12 {
+    for write_count in 0..24 {
         let file_system = MemoryFileSystem::default();
         let store = open_with_tip_frames(&chain, &file_system, 20);
         let inode = file_system.find_inode("headers/tip");
@@ -195,7 +195,11 @@ fn synced_header_is_appended_to_the_tip_and_survives_a_power_loss_at_any_write()
                 store.sync_header(height).is_err()
             })
             .unwrap();
-        assert_eq!((file_system.find_inode("headers/tip"), synced_count), (inode, 20 + write_count / 2));
+        // A frame takes two operations, and its sector backup two more, which may fail.
+        assert_eq!(
+            (file_system.find_inode("headers/tip"), synced_count),
+            (inode, 20 + (write_count + 2) / 4)
+        );
         for seed in 0..10 {
             assert!(
                 chain.open_store(&file_system.copy_after_kill()).get_durable_header_count() >= synced_count
@@ -222,6 +226,7 @@ fn damaged_frame_of_the_tip_is_reported_or_repaired_by_the_next_sync() {
         let file_system = MemoryFileSystem::default();
         let store = open_with_tip_frames(&chain, &file_system, 20);
         damage_frame(&file_system);
+        file_system.delete_sector_backups();
         let restarted = chain.open_store(&file_system.copy_after_kill());
         assert_eq!(restarted.find_fault().unwrap().unreadable_heights.start, 15);
         store.append_headers(&chain.verify_headers(0..end_height)).and_then(|_| store.sync()).unwrap();

@@ -21,5 +21,6 @@ mod pins;
 mod records;
 mod slices;
 mod superblock;
+mod torn_sectors;
 mod upgrades;
 mod workload;

@@ -177,3 +177,25 @@ fn merge_releases_only_the_data_that_the_directory_never_held() {
     assert!(store.get_lost_raw_heights().into_iter().flatten().eq(2..6));
     assert!(store.get_unknown_raw_heights().is_empty());
 }
+
+/// The failed writes of the first process can leave copies that look valid, and are not durable.
+#[test]
+fn one_copy_survives_failed_updates_of_two_processes_and_a_power_loss() {
+    let (chain, original, expected) = populate_directory();
+    let run_process = |previous: &MemoryFileSystem, write_count| {
+        let file_system = previous.copy_after_kill();
+        file_system.set_faults(Faults { failing_writes: write_count..u64::MAX, ..Default::default() });
+        if let Ok(store) = Store::open_with(ROOT, &chain.genesis, build_options(&file_system)) {
+            _ = store.update_superblock(|_| {});
+            _ = store.update_superblock(|superblock| superblock.is_leaving ^= true);
+        }
+        file_system
+    };
+    for (first_count, second_count) in (0..40).flat_map(|first| (0..40).map(move |second| (first, second))) {
+        let file_system = run_process(&run_process(&original, first_count), second_count);
+        for seed in 0..4 {
+            let store = chain.open_store(&file_system.copy_after_destructive_power_loss(0.3, seed));
+            assert_eq!(get_superblock(&store).pin, expected.pin, "{first_count}, {second_count}, {seed}");
+        }
+    }
+}

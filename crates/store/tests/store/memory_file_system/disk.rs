@@ -1,6 +1,6 @@
 //! The state of a simulated disk: what processes see, what is durable, and what lies between.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use rand::RngExt;
@@ -8,6 +8,8 @@ use rand::rngs::StdRng;
 
 /// Far smaller than a real sector, so that even small writes tear.
 const SECTOR_BYTES: usize = 16;
+/// The unit that a disk without powersafe overwrites destroys.
+const PHYSICAL_SECTOR_BYTES: usize = 4096;
 
 #[derive(Clone)]
 pub enum Change {
@@ -54,6 +56,15 @@ impl Inode {
 
     pub fn sync_data(&mut self) {
         self.unsynced.drain(..).for_each(|change| change.apply(&mut self.durable));
+    }
+
+    /// Returns the index of each physical sector that an unsynced change writes.
+    fn list_dirty_sectors(&self) -> BTreeSet<usize> {
+        let ranges = self.unsynced.iter().map(|change| match change {
+            Change::Write { offset, bytes } => *offset..offset + bytes.len(),
+            Change::SetLength(length) => *length..length.next_multiple_of(PHYSICAL_SECTOR_BYTES),
+        });
+        ranges.flatten().map(|offset| offset / PHYSICAL_SECTOR_BYTES).collect()
     }
 
     /// Models a failed `fsync` on Linux: dirty pages are marked clean, and may then be evicted.
@@ -121,6 +132,19 @@ impl Disk {
             path.ancestors().all(|path| path.parent().is_none() || paths.contains_key(path))
         });
         Self { inodes, durable_entries: entries.clone(), entries, unsynced_updates: Vec::new() }
+    }
+
+    /// Like [`lose_power`](Self::lose_power), and each sector in flight gets random bytes.
+    pub fn lose_power_destructively(&self, probability: f64, rng: &mut StdRng) -> Self {
+        let mut disk = self.lose_power(probability, rng);
+        for (inode, previous) in disk.inodes.iter_mut().zip(&self.inodes) {
+            for index in previous.list_dirty_sectors() {
+                let sector = inode.durable.chunks_mut(PHYSICAL_SECTOR_BYTES).nth(index);
+                rng.fill(sector.unwrap_or_default());
+            }
+            inode.visible = inode.durable.clone();
+        }
+        disk
     }
 }
 

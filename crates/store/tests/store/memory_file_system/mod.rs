@@ -22,6 +22,8 @@ use crate::chain::ROOT;
 pub struct Faults {
     /// Indices of mutating operations.
     pub failing_writes: Range<u64>,
+    /// Whether to keep the disk as it is before the first of them, for `copy_before_failure`.
+    pub keeps_disk_before_failure: bool,
     /// Whether a failed `fsync` also evicts the pages that it did not write.
     pub evicts_failed_pages: bool,
     /// Whether opening a file fails with `EMFILE`.
@@ -53,6 +55,7 @@ pub struct Faults {
 #[derive(Default)]
 struct State {
     disk: Disk,
+    disk_before_failure: Option<Disk>,
     faults: Faults,
     write_count: u64,
     sync_count: u64,
@@ -77,6 +80,9 @@ impl State {
     }
 
     fn begin_write(&mut self) -> io::Result<()> {
+        if self.faults.keeps_disk_before_failure && self.write_count == self.faults.failing_writes.start {
+            self.disk_before_failure = Some(self.disk.clone());
+        }
         self.write_count += 1;
         if self.faults.failing_writes.contains(&(self.write_count - 1)) {
             return Err(io::ErrorKind::StorageFull.into());
@@ -136,9 +142,22 @@ impl MemoryFileSystem {
         Self::from_disk(self.state.lock().disk.clone())
     }
 
+    /// Like [`copy_after_kill`](Self::copy_after_kill), for a kill before the first failed operation. The writes that
+    /// a failed `fsync` has discarded are still in flight there.
+    pub fn copy_before_failure(&self) -> Self {
+        let state = self.state.lock();
+        Self::from_disk(state.disk_before_failure.as_ref().unwrap_or(&state.disk).clone())
+    }
+
     /// Returns an independent copy in which each unsynced change took effect with `probability`.
     pub fn copy_after_power_loss(&self, probability: f64, seed: u64) -> Self {
         Self::from_disk(self.state.lock().disk.lose_power(probability, &mut StdRng::seed_from_u64(seed)))
+    }
+
+    /// Like [`copy_after_power_loss`](Self::copy_after_power_loss), and each sector in flight is destroyed.
+    pub fn copy_after_destructive_power_loss(&self, probability: f64, seed: u64) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        Self::from_disk(self.state.lock().disk.lose_power_destructively(probability, &mut rng))
     }
 
     /// Returns the contents of all files by their path within the data directory.
@@ -183,6 +202,14 @@ impl MemoryFileSystem {
 
     pub fn delete_file(&self, name: &str) {
         self.remove_file(&Path::new(ROOT).join(name)).unwrap();
+    }
+
+    /// Without them, an open cannot undo damage to the first or the last sector of a file.
+    pub fn delete_sector_backups(&self) {
+        self.list_files()
+            .keys()
+            .filter(|name| name.ends_with(".sectors"))
+            .for_each(|name| self.delete_file(name));
     }
 
     pub fn delete_subdirectory(&self, name: &str) {

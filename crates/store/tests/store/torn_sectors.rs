@@ -1,0 +1,133 @@
+//! Power losses that destroy the sectors in flight, with logs and tips of several sectors.
+
+use std::ops::Range;
+
+use cistern_store::{Store, StoreError};
+
+use crate::chain::{Chain, ROOT, build_options, build_parameters};
+use crate::memory_file_system::{Faults, MemoryFileSystem};
+
+const SECTOR_BYTES: usize = 4096;
+const RAW_LOG: &str = "raw/0000000000.log";
+const RAW_BACKUP: &str = "0000000007.sectors";
+
+fn create_chain(block_count: u64, body_bytes: usize) -> Chain {
+    Chain::with_parameters(&build_parameters(1 << 20, 4), block_count, body_bytes, 1)
+}
+
+fn confirm_blocks(chain: &Chain, store: &Store, heights: Range<u64>) -> Result<(), StoreError> {
+    store.append_headers(&chain.verify_headers(heights.clone()))?;
+    heights.into_iter().try_for_each(|height| store.write_body(&chain.verify_body(height)))?;
+    store.sync()
+}
+
+/// Confirms one block at a time until the process dies after `write_count` operations. Returns the confirmed count.
+fn run_until_crash(
+    chain: &Chain,
+    file_system: &MemoryFileSystem,
+    first_height: u64,
+    write_count: u64,
+) -> u64 {
+    file_system.set_faults(Faults {
+        failing_writes: write_count..u64::MAX,
+        keeps_disk_before_failure: true,
+        ..Default::default()
+    });
+    let Ok(store) = Store::open_with(ROOT, &chain.genesis, build_options(file_system)) else {
+        return first_height;
+    };
+    let end_height = chain.records.len() as u64;
+    let is_refused = |&height: &u64| confirm_blocks(chain, &store, height..height + 1).is_err();
+    (first_height..end_height).find(is_refused).unwrap_or(end_height)
+}
+
+fn assert_blocks_survive(chain: &Chain, file_system: &MemoryFileSystem, block_count: u64) {
+    let store = chain.open_store(file_system);
+    assert_eq!(store.get_raw_heights().gaps(&(0..block_count)).next(), None);
+    chain.assert_headers_match(&store);
+    chain.assert_bodies_match(&store);
+    assert_eq!((store.check_integrity().unwrap().damage, store.find_fault()), (vec![], None));
+}
+
+/// The first frame of 4,036 bytes ends with its sector, and one of 6,000 bytes has both sectors of the backup.
+#[test]
+fn blocks_survive_destroyed_sectors_also_after_a_kill_and_during_the_recovery() {
+    for (body_bytes, initial_count) in [(1500, 0), (4036, 0), (6000, 0), (100, 253)] {
+        let (chain, original) = (create_chain(initial_count + 6, body_bytes), MemoryFileSystem::default());
+        let store = chain.open_store(&original);
+        if initial_count > 0 {
+            confirm_blocks(&chain, &store, 0..initial_count).unwrap();
+        }
+        drop(store);
+        for write_count in 0.. {
+            let file_system = original.copy_after_power_loss(0.0, 0);
+            let block_count = run_until_crash(&chain, &file_system, initial_count, write_count);
+            let file_system = file_system.copy_before_failure();
+            println!("body_bytes {body_bytes}, write_count {write_count}");
+            let destroyed = file_system.copy_after_destructive_power_loss(0.5, write_count);
+            assert_blocks_survive(&chain, &destroyed.copy_after_kill(), block_count);
+            for second_count in (write_count % 7..70).step_by(7) {
+                for (name, first) in [("kill", &file_system), ("power loss", &destroyed)] {
+                    println!("{name}, second_count {second_count}");
+                    let second = first.copy_after_kill();
+                    let block_count = run_until_crash(&chain, &second, block_count, second_count);
+                    let second =
+                        second.copy_before_failure().copy_after_destructive_power_loss(0.5, second_count);
+                    assert_blocks_survive(&chain, &second, block_count);
+                }
+            }
+            if block_count == chain.records.len() as u64 {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn destroyed_sector_that_is_unreadable_is_written_whole() {
+    let (chain, original) = (create_chain(6, 1500), MemoryFileSystem::default());
+    let store = chain.open_store(&original);
+    confirm_blocks(&chain, &store, 0..6).unwrap();
+    let expected = original.list_files().remove(RAW_LOG).unwrap();
+    for offset in [0, 2 * SECTOR_BYTES] {
+        let file_system = original.copy_after_kill();
+        let offsets = offset..expected.len().min(offset + SECTOR_BYTES);
+        file_system.edit_file(RAW_LOG, |data| data[offsets.clone()].fill(0xff));
+        let unreadable_range =
+            Some((file_system.find_inode(RAW_LOG), offsets.start as u64..offsets.end as u64));
+        file_system.set_faults(Faults { unreadable_range, ..Default::default() });
+        let _store = chain.open_store(&file_system);
+        assert_blocks_survive(&chain, &file_system.copy_after_power_loss(0.0, 0), 6);
+    }
+}
+
+/// An earlier release leaves the backup in place when it removes or extends the log.
+#[test]
+fn stale_backup_replaces_no_valid_frame() {
+    let chain = create_chain(6, 100);
+    let write_log = |heights: [u64; 4]| {
+        let file_system = MemoryFileSystem::default();
+        let store = chain.open_with_headers(&file_system);
+        chain.write_bodies(&store, heights);
+        store.sync().unwrap();
+        file_system.copy_after_kill()
+    };
+    let stale_backup = write_log([0, 1, 2, 3]).list_files().remove(RAW_BACKUP).unwrap();
+    let file_system = write_log([5, 4, 3, 2]);
+    file_system.edit_file(RAW_BACKUP, |data| *data = stale_backup);
+    let store = chain.open_store(&file_system);
+    assert_eq!(Vec::from_iter(store.get_raw_heights().into_iter().flatten()), [2, 3, 4, 5]);
+    chain.assert_bodies_match(&store);
+}
+
+#[test]
+fn complete_logs_and_closed_stores_have_no_backup() {
+    let (chain, file_system) = (Chain::new(41, 2), MemoryFileSystem::default());
+    let count_backups = || file_system.list_files().keys().filter(|name| name.ends_with(".sectors")).count();
+    let store = chain.open_store(&file_system);
+    (0..41).for_each(|height| confirm_blocks(&chain, &store, height..height + 1).unwrap());
+    // Those of the tip, the pack and the last log.
+    assert_eq!(count_backups(), 3);
+    drop(store);
+    assert_eq!(count_backups(), 0);
+}
