@@ -11,7 +11,7 @@ mod version;
 use rangemap::RangeSet;
 
 pub(crate) use self::records::{OldRecords, RecentIds, read_preserved_states, remove_old_records};
-pub(crate) use self::version::{raise_version, write_pending_format};
+pub(crate) use self::version::{is_rolled_back, raise_version, write_pending_format};
 use crate::error::Result;
 use crate::store::Store;
 

@@ -4,7 +4,15 @@ use crate::directory::Directory;
 use crate::error::{Result, catch_damage, ignore_media_error};
 use crate::file_id::{FileId, FileKind};
 use crate::file_system::OpenMode;
-use crate::format;
+use crate::format::{self, FORMAT_VERSION, Preamble};
+
+/// Returns whether a backup of an earlier version was copied over a directory that has a superblock. A migration raises
+/// the version of `format` before it writes one, so `state` and the other old records may be the newer ones.
+pub(crate) fn is_rolled_back(directory: &Directory) -> bool {
+    let bytes = directory.read_file(&FileKind::Format.into()).ok().flatten().unwrap_or_default();
+    Preamble::parse(&bytes).is_ok_and(|preamble| preamble.version < FORMAT_VERSION)
+        && !directory.file_system.is_missing(&directory.get_path(&FileKind::State.into()))
+}
 
 /// Raises the version of the identifying records, and continues an interrupted call. A node must start on a full
 /// disk, so this needs no free space or waits for it.

@@ -149,7 +149,8 @@ impl Store {
             directory.is_writable().then(|| ownership::lock_directory(&directory)).transpose()?;
         let mut startup_damage = Vec::from_iter(ownership::claim_directory(&directory, genesis)?);
         // Read before the files that it requires, which a running node adds to while a read-only store opens.
-        let (copies, superblock) = Copies::read(&directory, &mut startup_damage)?;
+        let (copies, mut superblock) = Copies::read(&directory, &mut startup_damage)?;
+        let stale_superblock = superblock.take_if(|_| migrate::is_rolled_back(&directory));
         let (superblock, old_records) = match superblock {
             Some(superblock) => (superblock, None),
             None => {
@@ -159,6 +160,11 @@ impl Store {
         };
         let superblock = Arc::new(SuperblockStore::new(directory.clone(), copies, superblock));
         let unlisted_subdirectories = directory.scan_files()?;
+        match stale_superblock {
+            Some(_) if directory.is_writable() => superblock.preserve_copies()?,
+            Some(stale_superblock) => superblock.merge_preserved(stale_superblock, Vec::new()),
+            None => {}
+        }
         for (preserved, ids) in
             [Copies::read_preserved(&directory), migrate::read_preserved_states(&directory)].concat()
         {

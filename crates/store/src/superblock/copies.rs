@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! superblock, superblock.1, superblock.2   record: | sequence number | superblock |, and then spare bytes
-//! superblock.3 to .5, and so on            a set of copies of which none was valid, and any was unreadable
+//! superblock.3 to .5, and so on            a set of copies of which any was unreadable and none valid, or that a rollback has left
 //! ```
 //!
 //! Crash behavior: an update overwrites and syncs one copy after the other, the newest one last. A power loss
@@ -76,15 +76,21 @@ impl Copies {
         Ok((copies, newest))
     }
 
+    /// Renames the copies to the next set, durably.
+    pub fn preserve_files(&mut self, directory: &Directory) -> Result<()> {
+        let set = count_sets(directory);
+        for index in 0..COPY_COUNT {
+            directory.rename_generation(&get_copy_id(index), &get_set_id(set, index))?;
+        }
+        directory.sync_subdirectory(FileKind::Superblock)?;
+        *self = Self { next_sequence_number: self.next_sequence_number, ..Self::default() };
+        Ok(())
+    }
+
     /// Writes every copy, and succeeds if any has `superblock` durably.
     pub fn write(&mut self, directory: &Directory, superblock: &Superblock) -> Result<()> {
         if self.needs_preservation {
-            let set = count_sets(directory);
-            for index in 0..COPY_COUNT {
-                directory.rename_generation(&get_copy_id(index), &get_set_id(set, index))?;
-            }
-            directory.sync_subdirectory(FileKind::Superblock)?;
-            self.needs_preservation = false;
+            self.preserve_files(directory)?;
         }
         let sequence_number = self.next_sequence_number;
         self.next_sequence_number = sequence_number.saturating_add(1);

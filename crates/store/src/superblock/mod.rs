@@ -127,6 +127,11 @@ impl SuperblockStore {
         }
     }
 
+    /// Renames the copies to a preserved set, durably.
+    pub fn preserve_copies(&self) -> Result<()> {
+        self.writer.lock().copies.preserve_files(&self.directory)
+    }
+
     /// Merges `preserved`, which was read from the files `ids`.
     pub fn merge_preserved(&self, preserved: Superblock, ids: Vec<FileId>) {
         let mut writer = self.writer.lock();

@@ -85,6 +85,34 @@ fn read_only_open_changes_nothing_and_a_migration_no_bulk_data() {
     }
 }
 
+#[test]
+fn superblock_that_a_rollback_has_left_does_not_replace_the_newer_records() {
+    let (chain, upgraded, file_system) =
+        (create_chain(), MemoryFileSystem::default(), load_fixture("6f1e2f3"));
+    let store = chain.open_store(&upgraded);
+    store.append_headers(&chain.verify_headers(0..10)).unwrap();
+    store.update_superblock(|superblock| superblock.is_leaving = true).unwrap();
+    drop(store);
+    for name in SUPERBLOCK_NAMES {
+        file_system.add_file(name, upgraded.list_files().remove(name).unwrap());
+    }
+    let check_store = |file_system: &MemoryFileSystem, mode| {
+        let options = StoreOptions { mode, ..build_options(file_system) };
+        let store = Store::open_with(ROOT, &chain.genesis, options).unwrap();
+        assert_whole(&chain, &store, "6f1e2f3");
+        assert!(store.inspect_superblock(|superblock| superblock.is_leaving));
+    };
+    check_store(&file_system, AccessMode::ReadOnly);
+    for write_index in 0..60 {
+        let file_system = file_system.copy_after_kill();
+        file_system.set_faults(Faults { failing_writes: write_index..u64::MAX, ..Default::default() });
+        _ = Store::open_with(ROOT, &chain.genesis, build_options(&file_system));
+        let file_system = file_system.copy_after_power_loss(0.5, write_index);
+        check_store(&file_system, AccessMode::Durable);
+        assert_migrated(&file_system);
+    }
+}
+
 /// Calls `check` with the disk after each power loss during a migration of `original` in which any write fails.
 fn interrupt_migration(chain: &Chain, original: &MemoryFileSystem, check: impl Fn(&MemoryFileSystem)) {
     let reference = original.copy_after_kill();
