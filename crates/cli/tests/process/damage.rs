@@ -164,6 +164,11 @@ fn repeated_post_survives_a_restart_after_any_damage_under_the_running_node() {
 fn zeroed_first_sector_of_a_raw_log_costs_one_body() {
     let workspace = Workspace::new(BLOCK_COUNT);
     drop(start_full_node(&workspace));
+    // After a kill, the sector has a backup.
+    zero_first_sector(&workspace.get_path("data/raw/0000000004.log"));
+    let mut node = start_node(&workspace);
+    workspace.chain.assert_stream(&node.get_bytes("/v1/blocks?from=0"), 0..BLOCK_COUNT);
+    assert_eq!(node.stop(Signal::TERM), Some(0));
     zero_first_sector(&workspace.get_path("data/raw/0000000004.log"));
     let node = start_node(&workspace);
     assert!(node.get_status()["local_error"].as_str().unwrap().contains("heights 512..513"));
