@@ -10,7 +10,9 @@ use crate::fetch::Peer;
 use crate::peers::Peering;
 use crate::saved_rule::{Tally, Verdict};
 use crate::state::fetcher::Fetcher;
-use crate::state::holders::{describe_claim, describe_record, has_too_few_claims, is_drawn};
+use crate::state::holders::{
+    describe_claim, describe_record, has_too_few_claims, is_drawn, iter_reached_holders,
+};
 use crate::state::node::NodeState;
 
 /// A node that holds this many sealed epochs raw fetches no further one that the network may have saved.
@@ -152,6 +154,40 @@ pub(crate) fn is_kept_raw_by_most_holders(
     epoch: u64,
     is_witness: impl Fn(&Peer) -> bool,
 ) -> bool {
+    has_raw_majority(node, fetcher, epoch, is_witness, |peer| peer.has_slice(epoch))
+}
+
+/// Whether a storage node must keep `epoch` raw. Storage nodes keep nothing raw and would all wait for each other, so they
+/// count only if the holders that this node has itself reached may save the epoch.
+pub(crate) fn needs_storage_nodes(
+    node: &NodeState,
+    peering: &Peering,
+    fetcher: &Fetcher,
+    epoch: u64,
+) -> bool {
+    let is_witness = |peer: &Peer| is_drawn(node, peering, peer);
+    let has_too_few_reached_holders = || {
+        let claimants = fetcher.peers.iter().filter(|(_, peer)| peer.has_durable_slice(epoch));
+        let claims =
+            BTreeMap::from_iter(claimants.map(|(_, peer)| (peer.info.key, describe_claim(peering, peer))));
+        let reached_holders = iter_reached_holders(node, peering, epoch, |key| claims.contains_key(key));
+        let holders = Vec::from_iter(claims.values().copied().chain(reached_holders));
+        node.config.get_saved_rule().count_holders(&holders).get_verdict(&node.config.coding)
+            == Verdict::NotSaved
+    };
+    is_kept_raw_by_most_holders(node, fetcher, epoch, is_witness)
+        || has_raw_majority(node, fetcher, epoch, is_witness, |peer| {
+            peer.has_slice(epoch) && !peer.has_storage_role
+        }) && (node.proofs.unsaved_epochs.contains(&epoch) || has_too_few_reached_holders())
+}
+
+fn has_raw_majority(
+    node: &NodeState,
+    fetcher: &Fetcher,
+    epoch: u64,
+    is_witness: impl Fn(&Peer) -> bool,
+    is_holder: impl Fn(&Peer) -> bool,
+) -> bool {
     let heights = node.local.get_heights(epoch);
     let count_subnets = |is_counted: &dyn Fn(&Peer) -> bool| {
         let peers = fetcher.peers.iter().filter(|(_, peer)| is_witness(peer) && is_counted(peer));
@@ -159,7 +195,7 @@ pub(crate) fn is_kept_raw_by_most_holders(
     };
     let is_raw = |peer: &Peer| peer.unsaved_heights.overlaps(&heights);
     count_subnets(&|_| true) > 1
-        && 2 * count_subnets(&is_raw) > count_subnets(&|peer| is_raw(peer) || peer.has_slice(epoch))
+        && 2 * count_subnets(&is_raw) > count_subnets(&|peer| is_raw(peer) || is_holder(peer))
 }
 
 /// Whether `epoch` is not saved even if every address that remains to be dialed is a holder.

@@ -1,10 +1,8 @@
 //! What the roles other than [`Role::Full`] do instead of following and pruning. See `journal/roles.md`.
 
-use crate::fetch::Peer;
 use crate::protocol::Protocol;
 use crate::state::config::Role;
-use crate::state::holders::is_drawn;
-use crate::sync::raw_budget::{is_kept_raw_by_most_holders, is_unsavable};
+use crate::sync::raw_budget::needs_storage_nodes;
 
 /// A network that saves its epochs keeps fewer than this many of them unsaved.
 const MAX_UNSAVED_EPOCH_COUNT: u64 = 3;
@@ -25,15 +23,7 @@ impl Protocol {
         let is_network_small =
             has_few_addresses && (node.local.role == Role::Full || peering.has_finished_discovery());
         let has_unsaved_epoch = (node.local.get_epoch_count().checked_sub(MAX_UNSAVED_EPOCH_COUNT))
-            .is_some_and(|epoch| {
-                // Storage nodes keep nothing raw. They leave the total only if the known holders are too few, since a few
-                // raw peers are most of the others.
-                let is_full_witness = |peer: &Peer| is_drawn(node, peering, peer) && !peer.has_storage_role;
-                is_kept_raw_by_most_holders(node, fetcher, epoch, |peer| is_drawn(node, peering, peer))
-                    || is_kept_raw_by_most_holders(node, fetcher, epoch, is_full_witness)
-                        && (node.proofs.unsaved_epochs.contains(&epoch)
-                            || !peering.is_discovering() && is_unsavable(node, peering, fetcher, epoch))
-            });
+            .is_some_and(|epoch| needs_storage_nodes(node, peering, fetcher, epoch));
         let role = if is_network_small || has_unsaved_epoch { Role::Full } else { Role::Storage };
         if std::mem::replace(&mut node.local.role, role) != role {
             tracing::info!(

@@ -650,3 +650,15 @@ fn dialed_liars_cannot_make_a_seed_exceed_the_budget() {
     network.run_for(1).add_raw_holders(9..11, Honest).run_for(10);
     assert!(count_raw_epochs(&network) <= MAX_RETAINED_EPOCH_COUNT, "{}", count_raw_epochs(&network));
 }
+
+#[test]
+fn untried_addresses_do_not_keep_a_storage_node_from_acting_as_a_full_node() {
+    for raw_holder_count in 1..=2 {
+        let inventory = Inventory { slice_epochs: create_set(0..20), ..Inventory::default() };
+        let mut network = Network::with_config(20, inventory, |config| config.role = Role::Storage);
+        network.add_holders(0..3, Busy);
+        set_capabilities(&mut network.events, TEMPORARY_PEERS_CAPABILITY | STORAGE_ROLE_FLAG);
+        network.add_raw_holders(3..3 + raw_holder_count, Honest).add_records(10..20).run_for(3);
+        assert_eq!(network.get_status().acting_role, Role::Full, "{raw_holder_count}");
+    }
+}
