@@ -14,7 +14,7 @@ must rest on no manifest key. [Drains](drain.md) have their own entry. The answe
 | Discard of a provisional copy | It needs an estimate for each stored slice. A hidden one would be deleted too; no peer has ever counted it. | [**The audit must have ended within 10 minutes.**](bugs/old_mark_discards_provisional_copy.md) | An audit that verifies too few estimates nothing, and the joiner waits. | The audit counts copies. The discarded slices rest on the same keys. |
 | `saved_height` | It is a gapless prefix, and ends before a missing scheduled certificate. | [**It falls while an audit finds an epoch at risk.**](bugs/saved_height_outlives_holders.md) | Only verified holders raise it. | [**An audit's mark counts no copy.**](bugs/audit_marks_forged_copies.md) |
 | `verify --archive` | It names the heights that it has checked. A gap is an error, and the tail and unscheduled certificates get a `keep:` line. | A resumed check takes proofs of the last day, and proves one epoch and all certificates again. **It takes none of release 0.3.0.** | As for both prunes. | [**Slices are hashed**](bugs/verify_accepts_false_droplets.md), [**and bundles decoded.**](bugs/verify_accepts_false_shards.md) |
-| `verify --network` | It needs a recent tip or `--until-epoch`, and checks no certificate. | The same as `--archive`. | Only verified holders count. | It has no bodies, so it believes the manifests and prints how many epochs rest on them. It therefore permits no deletion, and the manual says so. |
+| `verify --network` | It needs a recent tip or `--until-epoch`, and checks no certificate. | The same as `--archive`. | Only verified holders count. | It has no bodies, so it believes the manifests and prints how many epochs rest on them. It therefore releases no archive, and the manual says so. |
 
 ## What remains
 
@@ -23,6 +23,8 @@ must rest on no manifest key. [Drains](drain.md) have their own entry. The answe
 - **Validators' manifests are trusted**, as their headers are. A copy under one is sampled like an encoded slice, so a quorum that signs a false manifest can still cause a loss.
 - **Unverified claims can outweigh duplicate ids** beyond the first 100, and a forged copy is such a claim. The [loss bound](../docs/durability.md#loss-bound) counts false announcements toward the 40%.
 - **`saved_height` learns of a shrunken network only from an audit**, about every six hours. Marks that release 0.3.0 stored for forged copies stay until then.
+- **After a fork,** [nodes of the abandoned branch](bugs/abandoned_holders_count.md) count for `verify` while that branch is the longer one. The manual deletes them after
+  `verify --network`, which trusts the keys, unless a key may be stolen.
 - **Full nodes of 0.3.0 still prune on forged copies.** Upgraded ones keep the epoch, and offer it raw.
 
 ## The safe paths still end

@@ -151,3 +151,16 @@ fn proofs_of_a_failed_check_do_not_pass_a_later_one_without_holders() {
     nodes.truncate(1);
     run_command(&workspace, &format!("{verify} --until-epoch 1"), 3, "not saved: epoch 0");
 }
+
+#[test]
+fn holders_on_another_branch_do_not_save_the_common_epochs() {
+    let (workspace, nodes) = start_network();
+    // The timestamps of a tail are those of its creation, so only the tails differ.
+    let kept_chain = TestChain::with_coding(0, BLOCK_COUNT, workspace.chain.get_genesis().coding);
+    assert_eq!(kept_chain.get_header(767), workspace.chain.get_header(767));
+    workspace.write_file("kept", kept_chain.encode_records(0..BLOCK_COUNT));
+    let verify =
+        format!("verify --config config.toml --peer {} --timeout-s 3 --archive", nodes[0].listen_address);
+    run_command(&workspace, &format!("{verify} archive"), 0, "");
+    run_command(&workspace, &format!("{verify} kept"), 3, "needs 3 distinct slices, and peers claim 0");
+}

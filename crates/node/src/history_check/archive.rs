@@ -10,7 +10,7 @@ use cistern_ledger::VerifiedBody;
 
 use super::certificates::{check_last_interval, list_certified_heights};
 use super::challenger::Challenger;
-use super::network::sync_headers;
+use super::network::{sync_all_headers, sync_headers};
 use super::tracker::Tracker;
 use super::{BATCH_EPOCH_COUNT, CheckConfig, CheckError, CheckProgress, CheckReport, create_runtime};
 use crate::directory::open_reader_directory;
@@ -52,6 +52,10 @@ pub fn check_archive(
             }
             result => result?,
         }
+    }
+    // A pin may abandon a branch, whose nodes only the headers at their tips tell from holders.
+    if node.genesis.get_declarations().pin.is_some() && sync_error.is_none() {
+        runtime.block_on(sync_all_headers(config))?;
     }
     let mut convert_error =
         |error: ImportError| sync_error.take_if(|_| error.is_unlinked()).unwrap_or(error.into());

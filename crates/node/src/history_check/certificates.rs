@@ -10,7 +10,7 @@ use cistern_protocol::{Event, Job, Outcome};
 use cistern_store::Store;
 
 use super::challenger::Challenger;
-use super::network::sync_headers;
+use super::network::sync_all_headers;
 use super::{CheckConfig, CheckError};
 use crate::clock::read_clocks;
 use crate::directory::open_reader_directory;
@@ -55,11 +55,7 @@ pub(super) async fn check_last_interval(
     config: &CheckConfig,
     heights: BTreeMap<u64, HeightMask>,
 ) -> Result<Option<u64>, CheckError> {
-    match sync_headers(config, u64::MAX, false).await {
-        // A chain that has halted has no recent tip.
-        Ok(()) | Err(CheckError::MissingHeaders(_)) => {}
-        Err(error) => return Err(error),
-    }
+    sync_all_headers(config).await?;
     let store = Arc::new(open_reader_directory(&config.node.data_directory, &config.node.genesis)?);
     Ok(Challenger::new(&config.node, &store)?
         .find_unsaved_certificate(&store, heights, config.stall_timeout)

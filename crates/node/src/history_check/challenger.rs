@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use cistern_code::{BufferPool, EpochLayout};
 use cistern_protocol::{
-    Action, ChallengeProgress, ConnectionId, Event, Job, Outcome, Protocol, Refusal, Sample, StoredState,
+    Action, ChallengeProgress, ConnectionId, Control, Event, Job, JoinState, Message, Outcome, Protocol,
+    Refusal, Sample, StoredState,
 };
 use cistern_store::Store;
 use rustc_hash::FxHashMap;
@@ -156,11 +157,25 @@ impl<'a> Challenger<'a> {
 
     pub(super) async fn wait_for_events(&mut self, timeout: Duration) -> Vec<Event> {
         yield_now().await;
-        tokio::select! {
+        let mut events = tokio::select! {
             events = poll_fn(|context| self.transport.poll_events(context)) => events,
             Some(event) = self.seed_lookups.join_next() => event.into_iter().collect(),
             () = sleep(timeout) => Vec::new(),
-        }
+        };
+        events.iter_mut().for_each(|event| discount_other_branch(self.store, event));
+        events
+    }
+}
+
+/// Removes the holdings from an announcement whose tip `store` contradicts: the directories of an abandoned branch will be
+/// deleted. The state machine has no headers, and so cannot compare tips itself.
+fn discount_other_branch(store: &Store, event: &mut Event) {
+    if let Event::Received { message: Message::Control(Control::Announce(announcement)), .. } = event
+        && let Some(tip) = announcement.tip
+        && store.read_block_id(tip.height).is_ok_and(|id| id.is_some_and(|id| id != tip.id))
+    {
+        (announcement.slice_epochs, announcement.raw_heights) = Default::default();
+        announcement.join_state = JoinState::Provisional;
     }
 }
 

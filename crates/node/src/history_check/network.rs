@@ -133,6 +133,14 @@ pub(super) async fn sync_headers(
     .await
 }
 
+/// Stores the headers that the peers have. A chain that has halted has no recent tip, which is no error.
+pub(super) async fn sync_all_headers(config: &CheckConfig) -> Result<(), CheckError> {
+    match sync_headers(config, u64::MAX, false).await {
+        Err(CheckError::MissingHeaders(_)) => Ok(()),
+        result => result,
+    }
+}
+
 async fn wait_for_headers(node: &NodeHandle, end_epoch: u64, timeout: Duration) -> Result<(), CheckError> {
     let (mut previous_status, mut progress_at) = (Status::default(), Instant::now());
     loop {

@@ -18,7 +18,7 @@ use crate::saved_rule::Holder;
 use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
 use crate::state::holders::{
-    MAX_CHALLENGE_DURATION, VerifiedHolders, describe_claim, is_dialable, is_permanent,
+    MAX_CHALLENGE_DURATION, VerifiedHolders, create_branch_filter, describe_claim, is_dialable, is_permanent,
 };
 use crate::state::node::NodeState;
 use crate::wire::event::Actions;
@@ -122,8 +122,9 @@ impl Challenge {
     ) {
         let Some(symbol_bytes) = self.symbol_bytes else { return };
         let sample_bytes = SAMPLE_BYTES.min(symbol_bytes);
+        let may_be_abandoned = create_branch_filter(node, fetcher);
         let claimants: Vec<_> = (fetcher.peers.iter())
-            .filter(|&(source, peer)| self.needs_sample(peering, source, peer))
+            .filter(|&(source, peer)| self.needs_sample(peering, source, peer) && !may_be_abandoned(peer))
             .map(|(source, peer)| (source, peer, self.needs_hashes(node, peer)))
             .filter(|&(source, _, needs_hashes)| {
                 !needs_hashes || peering.has_capability(source, DROPLET_SAMPLES_CAPABILITY)

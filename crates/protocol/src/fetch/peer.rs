@@ -201,6 +201,11 @@ impl Peer {
         if self.is_conflicting() { next_height.min(self.common_prefix.get_header_end()) } else { next_height }
     }
 
+    /// Whether the peer's branch may differ from the local one, and its header has not decided that yet.
+    pub(crate) fn is_comparing_branch(&self) -> bool {
+        matches!(self.fork_check, ForkCheck::Comparing | ForkCheck::Due(_) | ForkCheck::Requested(_))
+    }
+
     pub(crate) fn is_conflicting(&self) -> bool {
         self.fork_check == ForkCheck::Conflicting
     }

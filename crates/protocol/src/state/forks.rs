@@ -68,9 +68,7 @@ pub(crate) fn check_all_tips(
 
 /// Whether a peer's branch may differ from the local one, and its header has not decided that yet.
 pub(crate) fn is_comparing_branches(fetcher: &Fetcher) -> bool {
-    fetcher.peers.iter().any(|(_, peer)| {
-        matches!(peer.fork_check, ForkCheck::Comparing | ForkCheck::Due(_) | ForkCheck::Requested(_))
-    })
+    fetcher.peers.iter().any(|(_, peer)| peer.is_comparing_branch())
 }
 
 /// Sends `evidence` to each peer, present or future, that is not known to hold its first header.

@@ -81,6 +81,14 @@ pub(crate) fn is_permanent(peering: &Peering, peer: &Peer) -> bool {
     !peer.is_provisional() && peering.is_permanent(peer.info.key)
 }
 
+/// Returns a test for the peers that may yet turn out to be on an abandoned branch, whose directories will be deleted.
+/// A tip above the local one cannot be compared, and is suspect only beside a peer that is known to be on another branch.
+pub(crate) fn create_branch_filter(node: &NodeState, fetcher: &Fetcher) -> impl Fn(&Peer) -> bool + use<> {
+    let has_fork = fetcher.peers.iter().any(|(_, peer)| peer.is_conflicting());
+    let next_height = node.local.get_next_height();
+    move |peer| peer.is_comparing_branch() || has_fork && peer.get_next_height() > next_height
+}
+
 /// Takes the announcement that has arrived on `connection`.
 pub(crate) fn record_holdings(
     node: &NodeState,
@@ -231,13 +239,17 @@ pub(crate) fn record_rebuild(
     let samples = sources.iter().filter(|(_, droplet)| (1..SLICE_DROPLET_COUNT).contains(&droplet.slot));
     let senders = samples.clone().filter_map(|&(connection, _)| fetcher.peers.get(connection));
     node.proofs.record_deliveries(node.now.monotonic, senders.map(|peer| peer.info.key));
+    let may_be_abandoned = create_branch_filter(node, fetcher);
     let verified = samples.filter_map(|&(connection, droplet)| {
         let peer = fetcher
             .peers
             .get(connection)
             // One true droplet of a copy shows nothing of the other eleven, which only manifest keys vouch for.
             .filter(|peer| {
-                is_dialable(peering, peer) && is_permanent(peering, peer) && !peer.may_have_key_copy(epoch)
+                is_dialable(peering, peer)
+                    && is_permanent(peering, peer)
+                    && !peer.may_have_key_copy(epoch)
+                    && !may_be_abandoned(peer)
             })?;
         (peer.announcement.slice == droplet.slice && peer.has_slice(epoch))
             .then(|| (peer.info.key, describe_claim(peering, peer)))

@@ -462,6 +462,9 @@ impl Network {
                 self.slice_choices.push(choice);
                 return None;
             }
+            Job::CompareTip { source, tip } => {
+                Outcome::TipCompared { source, tip, is_different: tip.id != BLOCK_ID }
+            }
             Job::MarkSaved(epochs) => {
                 self.inventory.saved_epochs.insert(epochs);
                 return None;

@@ -235,3 +235,15 @@ fn late_response_to_a_cancelled_request_does_not_make_a_pruned_epoch_partly_raw(
     network.run_for(20);
     assert_eq!((&network.pruned_epochs[..], network.inventory.raw_heights.len()), (&[0][..], 0));
 }
+
+#[test]
+fn a_holder_whose_tip_differs_from_the_held_chain_does_not_count() {
+    let held_tip = crate::common::create_stored_state(1, Default::default()).tip.unwrap();
+    for (id, expected_epochs) in [(held_tip.id, &[0][..]), (cistern_ledger::BlockId([9; 32]), &[])] {
+        let mut network = create_raw_holder();
+        network
+            .add_holders(0..6, Honest)
+            .edit_announcements(|announcement| announcement.tip = Some(Tip { id, ..held_tip }));
+        assert_eq!(network.run_for(5).pruned_epochs, expected_epochs);
+    }
+}

@@ -42,7 +42,11 @@ impl Witness {
         peer: &Peer,
     ) -> Option<Self> {
         (is_witness(node, peer, interval) && is_dialable(peering, peer)).then(|| {
-            let response = if peer.is_provisional() { Response::Unconfirmed } else { Response::Verified };
+            let response = if peer.is_provisional() || peer.is_comparing_branch() {
+                Response::Unconfirmed
+            } else {
+                Response::Verified
+            };
             let holder = Holder { response, ..describe_claim(peering, peer) };
             Self {
                 connection,

@@ -1,0 +1,15 @@
+# Nodes of an abandoned branch counted as holders
+
+- **Found by:** a model that tested the recovery from a fork; it wrote none of the code.
+- **How it showed:** beside 215 nodes of the abandoned branch, the only node of the kept one pruned the common history, and `verify --archive` exited 0.
+  The manual's next step stops those nodes.
+- **Cause:** a peer ceased to count only once its header had proven the conflict, and its sample won that race on each new connection. The state machine of
+  `verify` has no headers, and never compared a tip.
+- **Fix:** a node asks for no sample, and counts no droplet or shard, while a peer's tip is being compared. Beside a conflicting peer, it also waits with those
+  whose tip is above its own. `verify` compares each announced tip with its headers, and with a pin first syncs all headers of the peers.
+- **Rejected:** counting only peers whose tip has matched. On a live chain a peer is often one block ahead during its short visit, and the tour would lose it.
+- **What remains:** `verify` cannot judge a tip above the kept branch's, so the nodes of an abandoned branch count while that is the longer one. So they do
+  for an archive that ends below the fork, if the genesis file lacks the pin.
+- **Cost:** a peer whose tip is not among the newest waits for one read of the store. With a pin, `verify --archive` downloads the later headers, and waits one `--timeout-s` on a halted chain.
+- **Tests:** `a_holder_whose_tip_differs_from_the_held_chain_does_not_count`, `holders_on_another_branch_do_not_save_the_common_epochs`;
+  `checks/regressions/abandoned_holders_count.py`.
