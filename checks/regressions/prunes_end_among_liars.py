@@ -130,4 +130,4 @@ def check_safe_paths() -> Verdict:
 
 
 if __name__ == "__main__":
-    run_long_check(check_safe_paths, 1200)
+    run_long_check(check_safe_paths, 900)

@@ -14,8 +14,7 @@ BODY_BYTES = 8192
 EPOCH_BLOCK_COUNT = 1100
 ARCHIVED_HEIGHTS, POSTED_HEIGHTS = range(EPOCH_BLOCK_COUNT + 2), range(EPOCH_BLOCK_COUNT + 2, 2 * EPOCH_BLOCK_COUNT + 2)
 MAX_UNPRUNED_BYTES = 256 << 10
-# The longest that one proof of holders may take.
-STEP_TIMEOUT_S = 600
+STEP_TIMEOUT_S = 240
 
 
 class ArchivedNetwork:
