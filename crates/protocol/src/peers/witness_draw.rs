@@ -95,7 +95,7 @@ impl Peering {
     }
 
     fn restart_draw(&mut self, now: Duration, actions: &mut Actions) {
-        let drawn = self.connections.iter_joined().filter(|(_, open)| open.is_dialable);
+        let drawn = self.connections.iter_joined().filter(|(_, open)| open.is_dialable && !open.is_successor);
         for id in Vec::from_iter(drawn.map(|(id, _)| id)) {
             self.close_connection(now, id, "the witnesses are drawn again", actions);
         }

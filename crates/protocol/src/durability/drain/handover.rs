@@ -2,24 +2,28 @@
 
 use std::ops::Range;
 
+use rand::seq::IteratorRandom;
+
 use crate::peers::{DRAIN_CAPABILITY, Peering};
 use crate::ranges::subtract_ranges;
 use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
 use crate::sync::raw_budget::has_too_few_holders;
+use crate::witnesses::draw_by_subnet;
 
-/// The most epochs whose holders one call counts. The others follow as these are stored.
-const MAX_COUNTED_EPOCH_COUNT: usize = 4;
+/// The most peers of which one call considers an epoch. Each takes a count of its holders.
+const MAX_DRAWN_PEER_COUNT: usize = 4;
 
 /// Returns the missing heights that leaving peers offer of epochs that they hold only in part.
 ///
 /// Such a part is deleted only once its epoch is rebuilt and proven. A liar must not plant one, so the known peers must
-/// be too few to save the epoch, in which case the node would also fetch all of it.
+/// be too few to save the epoch, in which case the node would also fetch all of it. The peers and their epochs are drawn,
+/// so that no liar's offers displace the others.
 pub(crate) fn list_handover_heights(
     node: &NodeState,
     peering: &Peering,
-    fetcher: &Fetcher,
+    fetcher: &mut Fetcher,
 ) -> Vec<Range<u64>> {
     let (local, inventory) = (&node.local, node.local.get_inventory());
     if local.role != Role::Full
@@ -32,27 +36,31 @@ pub(crate) fn list_handover_heights(
     let leaving_peers = fetcher.peers.iter().filter(|&(connection, peer)| {
         peering.has_capability(connection, DRAIN_CAPABILITY) && !peer.info.is_introduced && !peer.is_suspect()
     });
-    let parts = leaving_peers.flat_map(|(_, peer)| {
-        let missing_heights = subtract_ranges(&peer.unsaved_heights, &inventory.raw_heights);
+    let offers = leaving_peers.map(|(_, peer)| (peer.info.subnet, &peer.unsaved_heights));
+    let mut parts = Vec::new();
+    for offered_heights in draw_by_subnet(offers, &mut fetcher.rng).into_iter().take(MAX_DRAWN_PEER_COUNT) {
+        let (missing_heights, exempt_epochs) =
+            (subtract_ranges(offered_heights, &inventory.raw_heights), node.list_exempt_epochs());
         // Only the first and the last epoch of a run can be partial.
-        let edges =
-            missing_heights.into_iter().flat_map(|run| [(run.start, run.clone()), (run.end - 1, run)]);
-        edges.filter_map(|(height, run)| {
-            let (epoch, heights) =
-                local.get_epoch(local.find_epoch(height)).map(|epoch| (epoch.index, epoch.get_heights()))?;
-            let is_partial = peer.unsaved_heights.gaps(&heights).next().is_some();
-            is_partial.then(|| (epoch, run.start.max(heights.start)..run.end.min(heights.end)))
-        })
-    });
-    let mut parts = Vec::from_iter(parts);
-    if parts.is_empty() {
-        return Vec::new();
+        let epochs = missing_heights
+            .iter()
+            .flat_map(|run| [run.start, run.end - 1])
+            .map(|height| local.find_epoch(height));
+        let partial_epochs = epochs.filter(|&epoch| {
+            local.has_slice(epoch)
+                && !exempt_epochs.contains(&epoch)
+                && offered_heights.gaps(&local.get_heights(epoch)).next().is_some()
+        });
+        if let Some(epoch) = partial_epochs.choose(&mut fetcher.rng)
+            && has_too_few_holders(node, peering, fetcher, epoch)
+        {
+            let heights = local.get_heights(epoch);
+            parts.extend(
+                missing_heights
+                    .overlapping(&heights)
+                    .map(|run| run.start.max(heights.start)..run.end.min(heights.end)),
+            );
+        }
     }
-    let exempt_epochs = node.list_exempt_epochs();
-    parts.retain(|(epoch, _)| local.has_slice(*epoch) && !exempt_epochs.contains(epoch));
-    parts.sort_unstable_by_key(|(epoch, heights)| (*epoch, heights.start));
-    let groups = parts.chunk_by(|left, right| left.0 == right.0).take(MAX_COUNTED_EPOCH_COUNT);
-    let unsaved_parts =
-        groups.filter(|group| has_too_few_holders(node, peering, fetcher, group[0].0)).flatten();
-    rangemap::RangeSet::from_iter(unsaved_parts.map(|(_, heights)| heights.clone())).into_iter().collect()
+    rangemap::RangeSet::from_iter(parts).into_iter().collect()
 }

@@ -27,7 +27,7 @@ impl Drain {
                     custody.slice,
                 ),
                 Some((_, peer)) if !custody.are_repairs_claimed(&node.local, peer) => format!(
-                    "{} lacks repair droplets of {} epochs that may need them: run `cistern coverage --audit` there, or add nodes",
+                    "{} lacks repair droplets of {} epochs that may need them: run `cistern coverage --audit` there until it mints them, or add nodes",
                     peer.info.address,
                     count_missing(&custody.repair_epochs, &peer.announcement.repair_epochs),
                 ),

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use cistern_code::certificates::{HeightMask, IntervalSummary};
+use cistern_ledger::CertificateSchedule;
 use cistern_protocol::peers::{DRAIN_CAPABILITY, TEMPORARY_PEER_FLAG, TEMPORARY_PEERS_CAPABILITY};
 use cistern_protocol::*;
 
@@ -19,7 +20,7 @@ pub fn start_drain(successor_count: u8) -> Network {
 
 pub fn start_drain_with_inventory(successor_count: u8, inventory: Inventory) -> Network {
     let mut network = Network::with_config(1, inventory, |config| {
-        config.certificate_schedule = cistern_ledger::CertificateSchedule::from_interval(1).ok()
+        config.certificate_schedule = CertificateSchedule::from_interval(1).ok()
     });
     (network.answers_pings, network.dial_failure) = (true, Some(DialFailure::Rejected));
     let addresses =
@@ -137,15 +138,25 @@ fn node_serves_nothing_during_the_challenge() {
 
 #[test]
 fn successor_must_send_the_raw_certificates_back() {
-    for behavior in [Honest, Corrupt] {
-        let (mut network, heights) =
-            (start_drain_with_inventory(1, Inventory::default()), HeightMask::from_iter([1]));
+    for (behavior, has_schedule) in [(Honest, true), (Corrupt, true), (Honest, false), (Corrupt, false)] {
+        let mut network = Network::with_config(1, create_inventory(0..0), |config| {
+            config.certificate_schedule = CertificateSchedule::from_interval(1).ok().filter(|_| has_schedule)
+        });
+        network.protocol.start_drain(vec![vec![([127, 1, 1, 1], 1001).into()]]);
+        let heights = HeightMask::from_iter([1]);
         let summary = IntervalSummary { raw_heights: heights, ..IntervalSummary::default() };
         network
             .events
             .push(Event::Outcome(Outcome::Certificate(CertificateOutcome::Changed(vec![(0, summary)]))));
-        let slice = network.get_status().slice_id;
-        assert_eq!(is_drained_after(network.add_holders(slice..slice + 1, behavior), 20), behavior == Honest);
+        // The successor has another slice id. The audit that releases the node's slice does not sample it.
+        network
+            .add_holders(0..1, behavior)
+            .edit_announcements(|announcement| announcement.slice_epochs.clear());
+        assert_eq!(
+            is_drained_after(network.add_holders(100..112, Honest), 20),
+            behavior == Honest,
+            "{has_schedule}"
+        );
         assert!(network.requests.contains(&Request::Certificates { interval: 0, heights }));
     }
 }

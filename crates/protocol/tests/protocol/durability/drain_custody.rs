@@ -256,3 +256,31 @@ fn node_that_cannot_store_the_slice_of_its_last_bodies_is_drained() {
     network.add_holders(100..112, Honest).edit_announcements(|announcement| announcement.tip = tip);
     assert!(network.run_for(60).protocol.get_drain_status().is_drained, "{}", describe_missing(&network));
 }
+
+#[test]
+fn leaving_peer_that_offers_many_parts_does_not_block_the_part_of_another() {
+    let mut network = Network::new(20, Inventory { slice_epochs: create_set(0..20), ..Inventory::default() });
+    (network.answers_pings, network.dial_failure) = (true, Some(DialFailure::Rejected));
+    // The first 19 epochs have enough holders.
+    network
+        .add_records(10..11)
+        .add_holders(2..12, Busy)
+        .edit_announcements(|announcement| announcement.slice_epochs = create_set(0..19));
+    set_capabilities(
+        &mut network.run_for(1).add_holders(0..2, WithholdsEpoch(19)).events,
+        LEAVING_CAPABILITIES,
+    );
+    network.edit_announcements(|announcement| {
+        let epochs = if announcement.slice == 0 { 0..19 } else { 19..20 };
+        announcement.raw_heights = epochs.map(|epoch| 2 * epoch..2 * epoch + 1).collect();
+    });
+    assert_eq!(network.run_for(30).inventory.raw_heights, create_set(38..39));
+}
+
+#[test]
+#[should_panic(expected = "known issue: copies under manifest keys release a slice")]
+fn copies_under_manifest_keys_release_no_slice() {
+    let mut network = start_drain_with_inventory(1, create_inventory(0..0));
+    let is_drained = is_drained_after(network.add_copiers(100..112, Honest), 30);
+    assert!(!is_drained, "known issue: copies under manifest keys release a slice");
+}

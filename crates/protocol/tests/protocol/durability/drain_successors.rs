@@ -178,3 +178,16 @@ fn readback_continues_after_a_reconnect_unless_the_successor_has_restarted() {
         assert_eq!(requests.count(), expected_request_count);
     }
 }
+
+#[test]
+fn new_draw_of_witnesses_keeps_the_connection_of_a_named_successor() {
+    let mut network = super::visits::create_certificate_holder(true);
+    (network.dial_failure, network.step) = (Some(DialFailure::HandshakeTimeout), Duration::from_millis(200));
+    reach_peers(&mut network, 130..135);
+    network.protocol.start_drain(vec![vec![([127, 2, 7, 1], 1000).into()]]);
+    add_advertised_peer(&mut network, 7, 7);
+    network.add_holders(10..130, Honest).edit_announcements(|announcement| announcement.slice_epochs.clear());
+    assert!(network.run_for(590).get_status().peering.connected_peer_count > 110);
+    network.run_for(20);
+    assert_eq!(network.get_status().peering.connected_peer_count, 1);
+}
