@@ -458,3 +458,12 @@ fn confirmation_outlasts_a_dispute_that_a_larger_draw_ends() {
     assert!(!follower.is_ready());
     assert!(follower.meet_peers(30..36, true, 0).becomes_ready(None));
 }
+
+#[test]
+fn only_a_conclusive_draw_overrules_peers_that_cannot_be_dialed() {
+    let mut follower = start_confirmed_follower();
+    follower.meet_peers(100..160, false, 0).meet_peers(20..35, true, HOUR_MS);
+    // This outlasts the time after which a dispute ends the confirmation.
+    assert!((0..20).all(|_| follower.becomes_ready(None)) && follower.clock_origin_unix_ms.is_some());
+    assert!(!follower.meet_peers(35..36, true, HOUR_MS).becomes_ready(None));
+}

@@ -222,9 +222,14 @@ impl PeerClocks {
             .is_conclusive()
     }
 
+    /// Whether over 40% of the drawn clocks are later than `origin`. Most nodes cannot be dialed, so a draw may stay too
+    /// small to be conclusive. It then counts only if over 40% of all clocks are later too.
     pub(super) fn is_disputed_by_draw(&self, now: Now, origin: i128) -> bool {
-        self.count_votes(now, |vote| vote.is_drawn(now), |reported| self.is_later(reported, origin))
-            .exceeds_liar_fraction()
+        let is_later = |reported| self.is_later(reported, origin);
+        let drawn_votes = self.count_votes(now, |vote| vote.is_drawn(now), is_later);
+        drawn_votes.exceeds_liar_fraction()
+            && (drawn_votes.is_conclusive()
+                || self.count_votes(now, |_| true, is_later).exceeds_liar_fraction())
     }
 
     fn is_later(&self, reported_origin: i128, origin: i128) -> bool {

@@ -65,7 +65,7 @@ impl ClockConfirmation {
         origin_unix_ms: i128,
     ) -> Result<(), &'static str> {
         if clocks.is_disputed_by_draw(now, origin_unix_ms) {
-            return Err("over 40% of the dialed peers report a later time than the local clock");
+            return Err("over 40% of the drawn peers report a later time than the local clock");
         }
         let is_undisputed = self.disputed_since.is_none();
         if self.is_current(now) && is_undisputed || has_quorum(peering, now, clocks, origin_unix_ms) {

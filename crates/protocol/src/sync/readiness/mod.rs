@@ -55,7 +55,7 @@ pub(crate) struct Readiness {
     confirmation: ClockConfirmation,
     /// Whether later clocks may soon outvote the local one, or dispute it, unless the node draws more peers.
     needs_drawn_clocks: bool,
-    /// Whether the drawn clocks dispute the local one and the median of all.
+    /// Whether over 40% of the drawn clocks are later than the local one and the median of all.
     is_disputed: bool,
     early_draw_started_at: Option<Duration>,
     /// Until this time, the first answers of an early draw do not dispute a clock that was confirmed when it started.
