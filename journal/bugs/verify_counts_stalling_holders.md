@@ -5,7 +5,7 @@
   nodes pruned, while audits said `at risk`. The manual said both "delete" and "keep".
 - **Cause:** a challenge sent only requests that no rebuild sends. It showed that a holder has its slice, and not that anyone can get it.
 - **Fix:** a holder counts only with a *delivery* (`deliveries.rs`): the whole droplet of one of its samples, asked for as a rebuild asks, and
-  compared with the bodies, or by `verify --network` with the manifest. A delivery counts for all challenges that start within 10 minutes, and so does a droplet of a rebuild.
+  compared with the bodies, or by `verify --network` with the manifest. A delivery counts for all challenges that start within 10 minutes, and so does each verified droplet of a rebuild.
   Prunes, drains and both forms of `verify` share this code. The protocol is unchanged.
 - **Tests:** those of `durability/deliveries.rs`; `checks/regressions/verify_counts_stalling_holders.py`.
 
@@ -48,4 +48,8 @@ Simulated with `--tick-ms 5 --max-address-count 512`, one run each:
 | Scenario | Result |
 | --- | --- |
 | `seal-connections.toml` with default epochs, 220 dialable and 660 undialable nodes, median uplinks of 12 Mbit/s and no raw window: the worst case | Each node downloads 52 MB. The holders' uplinks are 90% busy for about 35 s, and half as busy for 100 s more. No node lags by more than one block. Some still have the epoch raw after 400 s, since they need the slowest holders. |
+| `stampede.toml` with 450 stored and 10 returning nodes, which are two epochs behind and prove the one that they had in part | Their download ratio is 1.26, against 1.17 in release 0.3.0, in the same time. It was 1.32 while a rebuild's droplets counted only once their epoch was complete. On processes, the whole scenario then had 1.27 against 1.14. |
 | `returning-small.toml`, beside release 0.3.0 | A returning node downloads 19 MB of droplets beside 1,512 MB of bodies. The median is ready after 93 s instead of 90, and the last after 116 instead of 106. Other changes since that release are included. |
+
+A node with hundreds of connections asks more holders than it lacks, up to its buffer. A limit at the shortfall was not built: stalling
+holders would fill it, and a decoded epoch is written raw after 4 s without progress.

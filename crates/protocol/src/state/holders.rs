@@ -225,6 +225,21 @@ pub(crate) fn record_holders(
     true
 }
 
+/// One stored symbol would pass as the plain copy, or as a repair droplet, which its holder chooses.
+fn iter_samples(sources: &[(ConnectionId, DropletId)]) -> impl Iterator<Item = &(ConnectionId, DropletId)> {
+    sources.iter().filter(|(_, droplet)| (1..SLICE_DROPLET_COUNT).contains(&droplet.slot))
+}
+
+/// Takes droplets that a rebuild has just verified, so that no challenge asks their senders for another.
+pub(crate) fn record_rebuild_deliveries(
+    node: &mut NodeState,
+    fetcher: &Fetcher,
+    sources: &[(ConnectionId, DropletId)],
+) {
+    let senders = iter_samples(sources).filter_map(|&(connection, _)| fetcher.peers.get(connection));
+    node.proofs.record_deliveries(node.now.monotonic, senders.map(|peer| peer.info.key));
+}
+
 /// Takes the verified droplets of a complete rebuild of `epoch` as evidence. A rebuild can take hours, so only
 /// senders that are still connected, and still announce their slice of it, count.
 pub(crate) fn record_rebuild(
@@ -235,12 +250,8 @@ pub(crate) fn record_rebuild(
     epoch: u64,
     sources: &[(ConnectionId, DropletId)],
 ) {
-    // One stored symbol would pass as the plain copy, or as a repair droplet, which its holder chooses.
-    let samples = sources.iter().filter(|(_, droplet)| (1..SLICE_DROPLET_COUNT).contains(&droplet.slot));
-    let senders = samples.clone().filter_map(|&(connection, _)| fetcher.peers.get(connection));
-    node.proofs.record_deliveries(node.now.monotonic, senders.map(|peer| peer.info.key));
     let may_be_abandoned = create_branch_filter(node, fetcher);
-    let verified = samples.filter_map(|&(connection, droplet)| {
+    let verified = iter_samples(sources).filter_map(|&(connection, droplet)| {
         let peer = fetcher
             .peers
             .get(connection)

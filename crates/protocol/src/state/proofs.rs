@@ -56,8 +56,11 @@ impl Proofs {
     }
 
     pub(crate) fn record_deliveries(&mut self, now: Duration, keys: impl Iterator<Item = PeerKey>) {
-        self.delivery_times.retain(|_, time| now <= *time + DELIVERY_LIFETIME + MAX_CHALLENGE_DURATION);
+        let previous_count = self.delivery_times.len();
         self.delivery_times.extend(keys.map(|key| (key, now)));
+        if self.delivery_times.len() > previous_count {
+            self.delivery_times.retain(|_, time| now <= *time + DELIVERY_LIFETIME + MAX_CHALLENGE_DURATION);
+        }
     }
 
     /// Whether the owner of `key` has sent a whole droplet that counts for a challenge which began at `started_at`.

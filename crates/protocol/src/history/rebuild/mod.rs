@@ -30,7 +30,7 @@ use crate::memory::get_max_unverified_count;
 use crate::peers::Peering;
 use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
-use crate::state::holders::record_rebuild;
+use crate::state::holders::{record_rebuild, record_rebuild_deliveries};
 use crate::state::node::NodeState;
 use crate::wire::event::Actions;
 use crate::wire::ids::ConnectionId;
@@ -292,7 +292,9 @@ impl Rebuild {
             }
         }
         let Some(fetch) = self.get_open_fetch(epoch).filter(|fetch| !fetch.is_complete()) else { return };
+        let previous_count = fetch.verified_sources.len();
         events.iter().for_each(|event| fetch.apply_event(node, peering, fetcher, event));
+        record_rebuild_deliveries(node, fetcher, &fetch.verified_sources[previous_count..]);
         if fetch.is_complete() {
             (fetch.is_stalled, fetch.is_idle) = (false, false);
             fetch.cancel_requests(fetcher, actions, |_| true);

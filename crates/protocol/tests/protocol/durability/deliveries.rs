@@ -7,6 +7,7 @@ use cistern_protocol::*;
 use super::network::Behavior::{self, *};
 use super::network::*;
 use super::visits::{add_listeners, create_raw_holder};
+use crate::common::STEP;
 
 const WITHHOLDING_BEHAVIORS: [Behavior; 5] = [
     OnlySamples(&Silent),
@@ -85,4 +86,19 @@ fn a_droplet_counts_for_ten_minutes() {
         let expected_epochs = create_set(0..1 + u64::from(is_proof_expected));
         assert_eq!(network.run_for(10).inventory.saved_epochs, expected_epochs, "{pause_s}");
     }
+}
+
+#[test]
+fn a_droplet_of_an_unfinished_rebuild_is_a_delivery() {
+    let mut network =
+        Network::with_config(2, create_inventory(0..0), |config| config.coding.min_saved_slices = 1);
+    network.add_holders(0..1, Honest).add_holders(1..3, Busy);
+    // The plain droplet, which has slot 0, is no delivery.
+    let is_delivery = |request: &Request| matches!(request, Request::Droplet { epoch: 1, droplet } if droplet.slice == 0 && droplet.slot > 0);
+    assert!((0..100).any(|_| network.run_steps(STEP).requests.iter().any(is_delivery)));
+    network.behaviors.insert(ConnectionId(1), OnlySamples(&Busy));
+    network.run_for(1).inventory.raw_heights.insert(0..2);
+    network.publish_inventory();
+    assert_eq!(network.run_for(10).pruned_epochs, [0]);
+    assert!(!network.inventory.slice_epochs.contains(&1));
 }
