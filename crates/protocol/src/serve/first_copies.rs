@@ -19,6 +19,8 @@ const ROUND_COUNT: u32 = 4;
 /// A round lasts this many times as long as the first copy, so that its recipient can pass it on.
 const ROUND_DURATION_FACTOR: u32 = 2;
 const MAX_ROUND_DURATION: Duration = Duration::from_secs(2);
+/// It also ends after this many blocks, so that on a fast chain it costs no follower its readiness.
+const MAX_ROUND_BLOCK_COUNT: u64 = 4;
 /// Bounds the first copies with rounds, and the ranges of sent positions. Past it, copies are not delayed.
 const MAX_ENTRY_COUNT: usize = 256;
 
@@ -27,6 +29,8 @@ struct FirstCopy {
     key: ResponseKey,
     positions: Range<u128>,
     started_at: Duration,
+    /// The chain's next height at `started_at`.
+    next_height: u64,
     /// `None` while it is under way.
     duration: Option<Duration>,
     round_index: u32,
@@ -76,6 +80,7 @@ impl FirstCopies {
             key,
             positions,
             started_at: now,
+            next_height,
             duration: None,
             round_index: 0,
             groups: vec![classified.group],
@@ -90,14 +95,22 @@ impl FirstCopies {
     }
 
     /// Advances the rounds. `is_under_way` tells whether a response has yet to reach its client.
-    pub(super) fn update_rounds(&mut self, now: Duration, is_under_way: impl Fn(&ResponseKey) -> bool) {
+    pub(super) fn update_rounds(
+        &mut self,
+        now: Duration,
+        next_height: u64,
+        is_under_way: impl Fn(&ResponseKey) -> bool,
+    ) {
         self.copies.retain_mut(|copy| {
             let age = now - copy.started_at;
             copy.duration = copy.duration.or((!is_under_way(&copy.key)).then_some(age));
             let round_duration = copy.duration.map_or(MAX_ROUND_DURATION, |duration| {
                 (ROUND_DURATION_FACTOR * duration).min(MAX_ROUND_DURATION)
             });
-            let round_index = (0..ROUND_COUNT).find(|index| age < (index + 1) * round_duration);
+            let round_index = (0..ROUND_COUNT).find(|index| {
+                age < (index + 1) * round_duration
+                    && next_height < copy.next_height + u64::from(index + 1) * MAX_ROUND_BLOCK_COUNT
+            });
             round_index.inspect(|&index| copy.round_index = index).is_some()
         });
     }

@@ -141,3 +141,49 @@ fn full_batches_of_new_bodies_wait_for_slots() {
     }
     assert!(source.served_clients.len() <= 3, "{:?}", source.served_clients);
 }
+
+#[test]
+fn round_ends_after_four_blocks() {
+    let mut source = Source::new(0, SMALL_BODY_BYTES, true);
+    source.send_duration = Duration::from_secs(3600);
+    source.request_tip_from_all();
+    assert_eq!(source.run_for(0.2), 1);
+    source.server.set_chain(NEXT_HEIGHT + 4, 0, Load::Idle);
+    assert_eq!(source.run_for(0.2), 2);
+}
+
+/// One host reads an old body on two connections, and delays each echo twice as long as the last.
+fn delay_echoes(source: &mut Source, mut run_interval: impl FnMut(&mut Source)) {
+    for (index, interval_count) in [1, 1, 1, 1, 1, 2, 4, 8, 16].into_iter().enumerate() {
+        let key = (ConnectionId(100 + 256 * (index as u64 % 2)), RequestId(source.next_id));
+        source.request_bodies(key.0.0, 0..1);
+        (0..interval_count).for_each(|_| run_interval(source));
+        source.server.handle_echo_reply(source.now, key, 0, &mut source.actions);
+    }
+}
+
+#[test]
+fn late_echoes_of_one_host_start_no_rounds() {
+    let mut source = Source::new(0, SMALL_BODY_BYTES, false);
+    delay_echoes(&mut source, |source| _ = source.run_for(0.3));
+    source.run_for(0.2);
+    source.served_clients.clear();
+    source.send_duration = Duration::from_secs(3600);
+    source.request_tip_from_all();
+    assert_eq!(source.run_for(1.5), 40);
+}
+
+#[test]
+fn late_echoes_of_one_host_do_not_lengthen_its_hold_on_slots_while_followers_are_prompt() {
+    let (mut source, mut next_height) = (Source::new(0, 64 << 10, false), NEXT_HEIGHT);
+    delay_echoes(&mut source, |source| {
+        next_height += 1;
+        source.server.set_chain(next_height, 0, Load::Idle);
+        let key = (ConnectionId(0), RequestId(source.next_id));
+        source.request_bodies(0, next_height - 1..next_height);
+        source.run_for(0.1);
+        source.server.handle_echo_reply(source.now, key, 0, &mut source.actions);
+        source.run_for(0.4);
+    });
+    assert_eq!(source.server.responses.get_stall_timeout(), Duration::from_secs(2));
+}

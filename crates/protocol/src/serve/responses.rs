@@ -76,6 +76,8 @@ pub(super) struct Responses {
     pub(super) entries: BTreeMap<ResponseKey, Response>,
     /// How long the faster of the recent bulk responses took. It falls at once, and rises by doubling.
     pub(super) typical_duration: Option<Duration>,
+    /// The size of the last of those responses.
+    typical_bytes: u64,
     drain_records: FxHashMap<ClientGroup, DrainRecord>,
 }
 
@@ -193,6 +195,12 @@ impl Responses {
             let max_duration =
                 self.typical_duration.map_or(MAX_DURATION, |duration| 2 * duration + READ_AHEAD);
             self.typical_duration = Some((now - started_at).min(max_duration).min(MAX_DURATION));
+            self.typical_bytes = classified.byte_count;
+        } else if classified.class == Class::Relay && classified.tier.is_some() {
+            // The only client for history could otherwise make the uplink look slow, and so hold the slots for new bodies.
+            let size_ratio = self.typical_bytes as f64 / classified.byte_count as f64;
+            let max_duration = (now - started_at).mul_f64(size_ratio.max(1.0));
+            self.typical_duration = self.typical_duration.map(|duration| duration.min(max_duration));
         }
         classified.byte_count
     }

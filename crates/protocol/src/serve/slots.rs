@@ -69,9 +69,10 @@ impl Slots {
         self.busy_fraction > MIN_VISIBLE_BUSY_FRACTION
     }
 
-    /// Whether the uplink has lately been the limit. With a short buffer, single echoes also find a full one idle.
+    /// Whether echoes have lately shown a queue. With a short buffer, single ones also find a full uplink idle. Slow responses
+    /// do not count, since one client can cause them.
     pub(super) fn was_recently_full(&self, now: Duration) -> bool {
-        !self.is_in_slow_start() || now < self.queue_visible_until || self.overloaded_since.is_some()
+        !self.is_in_slow_start() || now < self.queue_visible_until
     }
 
     /// Records that a client has got a response while a request waited for a slot.

@@ -1,0 +1,12 @@
+# One host that delayed its echoes stopped a fed node's new bodies
+
+- **Found by:** a model that tried to break the fix of [backlog_collapses_relay](backlog_collapses_relay.md). Release 0.3.0 has it too.
+- **How it showed:** a host read an old body ten times, with echo delays that doubled up to 11 s, and then took each new body and never echoed it. On an idle
+  uplink, all followers fell 100 blocks behind. With shorter delays it turned on the rounds of first copies, which cost 2 s, or 20 blocks of a fast chain.
+- **Cause:** the only client for history set the typical duration of a response. That made the uplink look overloaded, so the slots shrank, and let the host's
+  unechoed responses hold them for 30 s.
+- **Fix:** a new body that reaches a follower sooner lowers the typical duration, scaled by its size. Rounds need a queue that the reflectors see, and also end after four blocks.
+- **Cost:** an uplink whose queue the echoes bypass, as with `--upload-limit`, gets no rounds. `backlog_collapses_relay.py` has such a limit, and still passes.
+- **Left:** the host's new bodies still hold slots for 2 s each. The followers' median lag reached 7 blocks of 0.5 s, on loaded cores.
+- **Tests:** `late_echoes_of_one_host_start_no_rounds`, `late_echoes_of_one_host_do_not_lengthen_its_hold_on_slots_while_followers_are_prompt`,
+  `round_ends_after_four_blocks`, `checks/regressions/late_echo_replies_stall_relay.py`.
