@@ -52,12 +52,23 @@ whole run of 150 s from 14 to 37 blocks to 11 to 25. After an outage of 100 s, 7
 `returning_nodes_get_a_larger_share` required 12.27 s on seed 0, and failed after this change. Over seeds 0 to 11, fbac5cc6 takes 11.6 to 13.5 s and misses that bound
 twice; this design took 11.4 to 13.2 s and missed it three times. The test now requires the same bound of the median of nine seeds, and less than an equal share of each.
 
+## A check that measured its clients
+
+`checks/run uplink` then found a queue of 145 to 186 ms, against its bound of 150 and 65 to 87 before. The first guesses were the rounds and the new estimate of sizes, and neither
+mattered. The node had one response under way at a time, and sent a third of what the link carried. The check's relay gave the packets between two clients to the
+modem, which returned them through the measured uplink, and the clients now exchange more. Those packets now bypass the modem, with the bounds unchanged.
+
+| Packets between clients, four runs each | fbac5cc6: utilization; median queue, ms | This design |
+| --- | --- | --- |
+| Delivered directly, as in the check now | 0.96 to 0.98; 81 to 94 | 0.95 to 0.96; 75 to 92 |
+| Dropped | 0.95 to 0.97; 78 to 88 | 0.95 to 0.96; 72 to 100 |
+
 ## As built
 
 - **Retraction** sends `Cancel`, and the request stays a claim until the refusal arrives. So it downloads no duplicate, and needs no estimate of the queue. Only
   a peer that has delivered before causes it.
-- **Rounds** apply to bodies above the last one that a peer has supplied, and only if the uplink has been full in the last 30 s. A round lasts twice as
-  long as the first copy, and at most 2 s. Recipients count by address group, so one withholding host delays a body by one round, and any number by 8 s.
+- **Rounds** apply to bodies above the last one that a peer has supplied, and only if echoes have shown a queue in the last 30 s. A round lasts twice as
+  long as the first copy, and at most 2 s or four blocks. Recipients count by address group, so one withholding host delays a body by one round, and any number by 8 s.
 - No message changed. Followers of earlier releases gain only from the server's part.
 
 ## Open

@@ -79,8 +79,12 @@ def forward_packets(modem_descriptor: int, client_descriptors: dict[bytes, int])
         timeout_s = max(0.0, delayed[0][0] - time.monotonic()) if delayed else None
         for source in select.select(descriptors, [], [], timeout_s)[0]:
             packet = os.read(source, MTU_BYTES)
-            is_upload = source == modem_descriptor
-            destination = client_descriptors.get(packet[IPV4_DESTINATION_BYTES]) if is_upload else modem_descriptor
+            destination_address = packet[IPV4_DESTINATION_BYTES]
+            if source == modem_descriptor:
+                destination = client_descriptors.get(destination_address)
+            else:
+                # The modem would return a packet for another client through the measured uplink.
+                destination = client_descriptors.get(destination_address, modem_descriptor)
             if destination is not None:
                 delayed.append((time.monotonic() + ONE_WAY_DELAY_S, destination, packet))
         while delayed and delayed[0][0] <= time.monotonic():
