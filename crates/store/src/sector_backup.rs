@@ -7,8 +7,8 @@
 //! ```
 //!
 //! Crash behavior: a copy is written while its sector is durable, and is durable before that sector is written again. So
-//! at most one of the two is in flight. An open restores a sector only if the copy makes invalid frames valid, which
-//! makes a stale copy harmless.
+//! at most one of the two is in flight. An open restores a sector only if the copy makes invalid frames valid and
+//! changes no byte that a checksum before them covers, which makes a stale copy harmless.
 
 use std::ops::Range;
 
@@ -18,8 +18,8 @@ use crate::file::File;
 use crate::file_id::{FileId, FileKind};
 use crate::file_system::OpenMode;
 use crate::format::{FRAME_HEADER_BYTES, FormatError, FrameHeader};
-use crate::frame_log::{check_frames, restore_file_header};
-use crate::headers::read_tip_end_height;
+use crate::frame_log::{read_valid_log_length, restore_file_header};
+use crate::headers::read_valid_tip_length;
 
 pub(crate) const SECTOR_BYTES: u64 = 4096;
 const KIND_RADIX: u64 = 100;
@@ -112,7 +112,7 @@ pub(crate) fn remove_backups(directory: &Directory, target: &FileId) {
 
 /// A file as it would be with some sectors replaced.
 pub(crate) struct PatchedFile<'a> {
-    pub file: &'a File,
+    file: &'a File,
     pub length: u64,
     /// Whole sectors, but for the last of the file, by ascending offset.
     sectors: &'a [SectorCopy],
@@ -164,20 +164,25 @@ fn restore_file(directory: &Directory, target: &FileId) -> Result<()> {
     copies.retain(|copy| copy.get_offsets().end <= length);
     let (mut sectors, mut changed_ranges) = (Vec::new(), Vec::new());
     for copy in copies.iter().filter(|copy| !copy.bytes.is_empty()) {
-        if let Some(sector) = patch_sector(&file, length, copy)? {
+        if let Some((sector, changed_offset)) = patch_sector(&file, length, copy)? {
             sectors.push(sector);
-            changed_ranges.push(copy.get_offsets());
+            changed_ranges.push(changed_offset..copy.get_offsets().end);
         }
     }
-    let [current, patched] = [&[][..], &sectors].map(|sectors| PatchedFile { file: &file, length, sectors });
     let is_tip = target.kind == FileKind::HeaderTip;
-    let check_log = |file| catch_damage(check_frames(file, &preamble, &changed_ranges));
-    let read_end_height = |file| catch_damage(read_tip_end_height(file, &preamble)).map(|result| result.ok());
-    let is_backup_valid = sectors.is_empty()
-        || match is_tip {
-            true => read_end_height(&patched)? > read_end_height(&current)?,
-            false => check_log(&current)?.is_err() && check_log(&patched)?.is_ok(),
-        };
+    let read_valid_length = |sectors| {
+        let file = PatchedFile { file: &file, length, sectors };
+        match is_tip {
+            true => read_valid_tip_length(&file, &preamble),
+            false => read_valid_log_length(&file, &preamble, &changed_ranges),
+        }
+    };
+    let is_backup_valid = match changed_ranges.first().zip(changed_ranges.last()) {
+        Some((first, last)) => {
+            read_valid_length(&[])? <= first.start && read_valid_length(&sectors)? >= last.end
+        }
+        None => true,
+    };
     if is_backup_valid {
         for SectorCopy { offset, bytes } in &sectors {
             tracing::warn!(path = %directory.get_path(target).display(), offset, "restoring a destroyed sector");
@@ -191,18 +196,17 @@ fn restore_file(directory: &Directory, target: &FileId) -> Result<()> {
     file.sync_data()
 }
 
-/// Returns the sector of `copy` with its bytes, or `None` if `file` has them. What an unreadable sector has beyond them
-/// is not confirmed.
-fn patch_sector(file: &File, file_length: u64, copy: &SectorCopy) -> Result<Option<SectorCopy>> {
+/// Returns the sector of `copy` with its bytes and the first offset that they change, or `None` if `file` has them. What
+/// an unreadable sector has beyond them is not confirmed.
+fn patch_sector(file: &File, file_length: u64, copy: &SectorCopy) -> Result<Option<(SectorCopy, u64)>> {
     let offset = get_sector_offset(copy.offset);
     let mut bytes = vec![0; (file_length - offset).min(SECTOR_BYTES) as usize];
     let is_readable = catch_damage(file.read_bytes(offset, &mut bytes))?.is_ok();
     let part = &mut bytes[(copy.offset - offset) as usize..][..copy.bytes.len()];
-    if is_readable && *part == copy.bytes {
-        return Ok(None);
-    }
+    let changed_index =
+        part.iter().zip(&copy.bytes).position(|(stored, byte)| !is_readable || stored != byte);
     part.copy_from_slice(&copy.bytes);
-    Ok(Some(SectorCopy { offset, bytes }))
+    Ok(changed_index.map(|index| (SectorCopy { offset, bytes }, copy.offset + index as u64)))
 }
 
 /// Returns the intact copies.

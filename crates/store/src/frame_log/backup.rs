@@ -37,21 +37,28 @@ impl FrameLog {
     }
 }
 
-/// Fails with damage if a frame that overlaps `ranges`, which ascend, is invalid or unreachable.
-pub(crate) fn check_frames(file: &PatchedFile, preamble: &Preamble, ranges: &[Range<u64>]) -> Result<()> {
+/// Returns the end of the valid frame headers and payloads, up to the last of `ranges`, which ascend. It reads only
+/// the payloads that overlap them.
+pub(crate) fn read_valid_log_length(
+    file: &PatchedFile,
+    preamble: &Preamble,
+    ranges: &[Range<u64>],
+) -> Result<u64> {
     let mut offset = FIRST_FRAME_OFFSET;
     while ranges.last().is_some_and(|last| offset < last.end) {
         let payload_offset = offset + FRAME_HEADER_BYTES as u64;
-        let header = FrameHeader::parse(&file.read_range(offset..payload_offset)?, preamble)
-            .map_err(|cause| file.file.describe_damage(cause))?;
+        let bytes = catch_damage(file.read_range(offset..payload_offset))?.unwrap_or_default();
+        let Ok(header) = FrameHeader::parse(&bytes, preamble) else { break };
         let end_offset = offset + header.get_frame_bytes();
         if ranges.iter().any(|range| offset < range.end && range.start < end_offset) {
-            let payload = file.read_range(payload_offset..end_offset)?;
-            header.check_payload(&payload).map_err(|cause| file.file.describe_damage(cause))?;
+            let payload = catch_damage(file.read_range(payload_offset..end_offset))?;
+            if !payload.is_ok_and(|payload| header.check_payload(&payload).is_ok()) {
+                return Ok(payload_offset);
+            }
         }
         offset = end_offset;
     }
-    Ok(())
+    Ok(offset)
 }
 
 /// Writes `synced_length` unless `file` has a valid one.

@@ -21,7 +21,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::{Mutex, RwLock};
 use rangemap::RangeSet;
 
-pub(crate) use self::backup::{check_frames, restore_file_header};
+pub(crate) use self::backup::{read_valid_log_length, restore_file_header};
 use self::index::FrameIndex;
 use self::log_file::{AddFrame, FIRST_FRAME_OFFSET, FrameLocation, Scan, write_file_header};
 use crate::directory::Directory;

@@ -32,7 +32,7 @@ use rangemap::RangeSet;
 use self::certificate_queue::CertificateQueue;
 use self::segment::{HeaderSegment, get_segment_heights, split_heights};
 use self::tip::{ChainState, HeaderTip, PAGE_EPOCH_COUNT};
-pub(crate) use self::tip_file::read_tip_end_height;
+pub(crate) use self::tip_file::read_valid_tip_length;
 use self::tip_file::{StoredTip, WrittenTip, read_tip, sync_frames};
 use crate::certificates::CertificateFiles;
 use crate::directory::Directory;
@@ -106,7 +106,7 @@ impl HeaderStore {
         let durable_segment = tip.iter().flatten().next().map(|tip| Arc::new(tip.segment.clone()));
         match tip {
             Ok(None) => {}
-            Ok(Some(StoredTip { record: tip, segment })) => {
+            Ok(Some(StoredTip { record: tip, segment, .. })) => {
                 match catch_damage(store.read_epoch_pages(tip.page_count))? {
                     Ok(epochs) => {
                         store.lost_tip_height = None;

@@ -12,7 +12,7 @@ use crate::directory::{Directory, StagedFile};
 use crate::error::{Result, catch_damage};
 use crate::file_id::{FileId, FileKind};
 use crate::file_system::OpenMode;
-use crate::format::{self, FRAME_HEADER_BYTES, FormatError, FrameHeader, Preamble};
+use crate::format::{self, FRAME_HEADER_BYTES, FormatError, FrameHeader, PREAMBLE_BYTES, Preamble};
 use crate::sector_backup::{PatchedFile, SectorCopy, get_sector_offset, write_backup};
 
 use super::segment::HeaderSegment;
@@ -27,6 +27,8 @@ pub(super) struct StoredTip {
     pub record: HeaderTip,
     /// The open segment of `record` with the frames.
     pub segment: HeaderSegment,
+    /// The length of the record and of those frames.
+    pub byte_count: usize,
 }
 
 /// Returns `None` if the file `id` does not exist.
@@ -36,24 +38,30 @@ pub(super) fn read_tip(directory: &Directory, id: &FileId) -> Result<Option<Stor
     tip.map(Some).map_err(|cause| directory.describe_damage(id, cause))
 }
 
-/// Returns the height after the last header that the tip `file` has intact.
-pub(crate) fn read_tip_end_height(file: &PatchedFile, preamble: &Preamble) -> Result<u64> {
-    let tip = parse_tip(&file.read_range(0..file.length)?, preamble);
-    tip.map(|tip| tip.segment.get_heights().end).map_err(|cause| file.file.describe_damage(cause))
+/// Returns the end of the valid record and frames of the tip `file`, or else that of a valid header of the record.
+pub(crate) fn read_valid_tip_length(file: &PatchedFile, preamble: &Preamble) -> Result<u64> {
+    let bytes = catch_damage(file.read_range(0..file.length))?.unwrap_or_default();
+    let valid_length = match parse_tip(&bytes, preamble) {
+        Ok(tip) => tip.byte_count,
+        Err(_) => format::parse_record_length(&bytes).map_or(0, |_| PREAMBLE_BYTES + FRAME_HEADER_BYTES),
+    };
+    Ok(valid_length as u64)
 }
 
 fn parse_tip(bytes: &[u8], preamble: &Preamble) -> Result<StoredTip, FormatError> {
     let record = HeaderTip::parse(format::parse_record(bytes, preamble)?)?;
     let mut segment = record.open_segment.clone();
     let mut frames = &bytes[format::parse_record_length(bytes)? as usize..];
+    let mut byte_count = bytes.len() - frames.len();
     while let Ok(header) = FrameHeader::parse(frames, preamble)
         && header.key == segment.get_heights().end
         && let Some(frame) = frames.split_off(..header.get_frame_bytes() as usize)
         && header.check_payload(&frame[FRAME_HEADER_BYTES..]).is_ok()
     {
         segment.append_suffix(format::parse_value(&frame[FRAME_HEADER_BYTES..])?)?;
+        byte_count += frame.len();
     }
-    Ok(StoredTip { record, segment })
+    Ok(StoredTip { record, segment, byte_count })
 }
 
 /// Makes the frames of an earlier process durable. They are written again, since a failed sync leaves their pages clean.

@@ -113,11 +113,15 @@ fn stale_backup_replaces_no_valid_frame() {
         file_system.copy_after_kill()
     };
     let stale_backup = write_log([0, 1, 2, 3]).list_files().remove(RAW_BACKUP).unwrap();
-    let file_system = write_log([5, 4, 3, 2]);
-    file_system.edit_file(RAW_BACKUP, |data| *data = stale_backup);
-    let store = chain.open_store(&file_system);
-    assert_eq!(Vec::from_iter(store.get_raw_heights().into_iter().flatten()), [2, 3, 4, 5]);
-    chain.assert_bodies_match(&store);
+    for is_last_frame_damaged in [false, true] {
+        let file_system = write_log([5, 4, 3, 2]);
+        file_system.edit_file(RAW_BACKUP, |data| data.clone_from(&stale_backup));
+        file_system.edit_file(RAW_LOG, |data| *data.last_mut().unwrap() ^= u8::from(is_last_frame_damaged));
+        let store = chain.open_store(&file_system);
+        store.check_integrity().unwrap();
+        assert!(store.get_raw_heights().into_iter().flatten().eq(2 + u64::from(is_last_frame_damaged)..6));
+        chain.assert_bodies_match(&store);
+    }
 }
 
 #[test]
@@ -130,4 +134,17 @@ fn complete_logs_and_closed_stores_have_no_backup() {
     assert_eq!(count_backups(), 3);
     drop(store);
     assert_eq!(count_backups(), 0);
+}
+
+/// A backup of the directory is copied over that of a killed process.
+#[test]
+fn stale_backup_replaces_no_valid_tip() {
+    let (chain, file_system) = (create_chain(260, 100), MemoryFileSystem::default());
+    confirm_blocks(&chain, &chain.open_store(&file_system), 0..100).unwrap();
+    let restored = file_system.copy_after_kill();
+    let store = chain.open_store(&file_system);
+    confirm_blocks(&chain, &store, 100..260).unwrap();
+    let backups = file_system.list_files().into_iter().filter(|file| file.0.ends_with(".sectors"));
+    backups.for_each(|(name, data)| restored.add_file(&name, data));
+    assert_blocks_survive(&chain, &restored, 100);
 }
