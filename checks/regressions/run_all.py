@@ -54,7 +54,9 @@ def main() -> int:
         core_set, start_time = core_sets.get(), time.monotonic()
         command = ["taskset", "-c", ",".join(map(str, core_set)), sys.executable, "-B"]
         command += [str(SCRIPT_DIRECTORY / f"{name}.py"), str(arguments.binary_directory)]
-        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        # Some scripts import the mock chain of the black-box check.
+        environment = {**os.environ, "PYTHONPATH": str(SCRIPT_DIRECTORY.parent)}
+        result = subprocess.run(command, capture_output=True, text=True, check=False, env=environment)
         core_sets.put(core_set)
         last_line = (result.stdout.strip() or result.stderr.strip()).rpartition("\n")[2][:300]
         result_name = RESULT_NAMES.get(result.returncode, "NOT EVALUATED")
