@@ -9,5 +9,7 @@
 - **First attempts that failed the test:** hedges between the host's own connections took the reserve, so each request now counts once. The budget also grows
   while a joiner fetches its tail; the host filled that, and was over the limit once it shrank. The reserve is therefore tested against the budget's peak.
 - **Cost:** sealed bodies have 75% or 50% of the former 2 to 32 MiB in flight. Two oversized bodies may be in flight instead of one, for which the memory limit has room.
+  A lone joiner with 64 MiB and a round trip of 150 ms takes 29 to 41% longer for sealed raw epochs: 11.5 and 13.2 s against 8.9 and 9.4.
+- **Suspected:** with a flat hash, two dripped bodies that each exceed the budget may still take the reserve.
 - **Tests:** `dripping_history_leaves_memory_for_new_bodies`, `dripping_body_that_exceeds_the_budget_leaves_memory_for_new_bodies`,
   `checks/regressions/dripping_history_stalls_tip.py`.

@@ -7,6 +7,6 @@
   unechoed responses hold them for 30 s.
 - **Fix:** a new body that reaches a follower sooner lowers the typical duration, scaled by its size. Rounds need a queue that the reflectors see, and also end after four blocks.
 - **Cost:** an uplink whose queue the echoes bypass, as with `--upload-limit`, gets no rounds. `backlog_collapses_relay.py` has such a limit, and still passes.
-- **Left:** the host's new bodies still hold slots for 2 s each. The followers' median lag reached 7 blocks of 0.5 s, on loaded cores.
+- **Left:** the host's new bodies still hold slots for 2 s each. The followers' median lag reached 7 blocks of 0.5 s in one run on loaded cores, and 1 in a run of 190 s.
 - **Tests:** `late_echoes_of_one_host_start_no_rounds`, `late_echoes_of_one_host_do_not_lengthen_its_hold_on_slots_while_followers_are_prompt`,
   `round_ends_after_four_blocks`, `checks/regressions/late_echo_replies_stall_relay.py`.
