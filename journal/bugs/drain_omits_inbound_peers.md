@@ -5,6 +5,7 @@
 - **Cause:** only outbound peers were drawn, and the dialer skips an address whose owner is connected.
 - **Fix:** all dialable inbound peers count while the node has under 96 outbound ones. Beyond that, their subnets are drawn with the share of the reached
   subnets that the outbound ones are. An inbound peer is pending while its address is dialed.
+  They count [only as dissent](drain_counts_undrawn_liars.md) while addresses remain to be drawn.
 - **Rejected:** counting all of them, since 320 inbound liars would veto in any network. The [draw of clocks](../drawn-peers.md), whose probability counts
   reported addresses: liars could lower it with made-up ones while the dialer, which prefers reached addresses, connects to all of them.
 - **Cost:** liars in hundreds of dialable subnets that all dial one node can delay its default drain. They are then most of the peers that it has reached.

@@ -8,6 +8,8 @@ use crate::state::node::NodeState;
 use crate::witnesses::{Answer, Votes};
 
 /// Whether so many drawn peers agree that one of them is honest. `salt` draws those that have dialed this node.
+///
+/// Liars choose to dial, so such a peer counts only as dissent, unless the node has dialed every other address.
 pub(super) fn is_draw_conclusive(
     node: &NodeState,
     peering: &Peering,
@@ -16,10 +18,16 @@ pub(super) fn is_draw_conclusive(
 ) -> bool {
     let max_hash = (peering.get_draw_probability() * u64::MAX as f64) as u64;
     let hasher = BuildHasherDefault::<DefaultHasher>::default();
-    let is_drawn =
-        |peer: &Peer| peer.info.is_outbound || hasher.hash_one((salt, peer.info.subnet)) <= max_hash;
+    let is_exhausted = peering.has_finished_discovery() && peering.iter_undialed_records().next().is_none();
+    let is_counted = |peer: &Peer, agrees: bool| {
+        peer.info.is_outbound
+            || is_exhausted
+            || !agrees && hasher.hash_one((salt, peer.info.subnet)) <= max_hash
+    };
     // The absent witnesses include the peers without an announcement.
-    let drawn = answers.iter().filter(|(peer, _)| is_drawn(peer) && peering.is_permanent(peer.info.key));
+    let drawn = answers
+        .iter()
+        .filter(|&&(peer, agrees)| is_counted(peer, agrees) && peering.is_permanent(peer.info.key));
     let mut answers = Vec::from_iter(
         drawn.map(|&(peer, agrees)| (peer.info.address.ip(), Answer::new(agrees, peer.connected_at))),
     );

@@ -191,3 +191,17 @@ fn new_draw_of_witnesses_keeps_the_connection_of_a_named_successor() {
     network.run_for(20);
     assert_eq!(network.get_status().peering.connected_peer_count, 1);
 }
+
+#[test]
+fn inbound_peers_add_no_agreement_while_addresses_remain_to_be_drawn() {
+    let mut network = Network::with_config(1, create_inventory(0..2), |config| {
+        (config.coding.min_saved_slices, config.peering.max_outbound_count) = (900, 16)
+    });
+    (network.answers_pings, network.dial_failure) = (true, Some(DialFailure::Rejected));
+    reach_peers(&mut network, 160..240);
+    network.protocol.start_drain(Vec::new());
+    (160..240).for_each(|index| add_inbound_peer(&mut network, index, true));
+    network.raw_listener = None;
+    super::visits::add_listeners(&mut network, 1..160, Busy);
+    assert!((0..30).all(|_| !is_drained_after(&mut network, 1)));
+}
