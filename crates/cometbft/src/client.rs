@@ -7,6 +7,7 @@ use serde::de::Error as _;
 use serde_json::Value;
 use ureq::Agent;
 
+use crate::backoff::Backoff;
 use crate::convert::{Source, SourceError};
 use crate::json::{decode_block, decode_validator, decode_value};
 use crate::proto::{Block, BlockId, Commit, Header};
@@ -27,10 +28,11 @@ struct Response {
 }
 
 /// Sends requests only to the address that it is given: through no proxy, and after no redirect.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct RpcClient {
     url: String,
     agent: Agent,
+    retry_timeout: Duration,
 }
 
 /// Parses a number that the RPC writes as a string.
@@ -61,7 +63,17 @@ impl RpcClient {
             .http_status_as_error(false)
             .max_idle_connections_per_host(8)
             .timeout_global(Some(REQUEST_TIMEOUT));
-        Ok(Self { url: url.trim_end_matches('/').to_owned(), agent: config.build().into() })
+        Ok(Self {
+            url: url.trim_end_matches('/').to_owned(),
+            agent: config.build().into(),
+            retry_timeout: Duration::ZERO,
+        })
+    }
+
+    /// Returns a client that repeats each [unavailable](SourceError::Unavailable) request until it has failed for
+    /// `retry_timeout`, so that one failure does not discard the results of the others.
+    pub fn with_retry_timeout(&self, retry_timeout: Duration) -> Self {
+        Self { retry_timeout, ..self.clone() }
     }
 
     /// Returns the height of the node's newest block.
@@ -99,17 +111,29 @@ impl RpcClient {
         path: &str,
         parse: impl FnOnce(Value) -> serde_json::Result<T>,
     ) -> Result<T, SourceError> {
-        let url = format!("{}{path}", self.url);
+        let (url, mut backoff) = (format!("{}{path}", self.url), Backoff::default());
+        let result = loop {
+            match self.fetch_result(&url) {
+                Err(SourceError::Unavailable(cause))
+                    if !self.retry_timeout.is_zero()
+                        && backoff.wait_after_failure(&cause) < self.retry_timeout => {}
+                result => break result?,
+            }
+        };
+        parse(result).map_err(|error| {
+            SourceError::Unsupported(format!(
+                "{url}: unexpected result: {}",
+                error.to_string().escape_debug()
+            ))
+        })
+    }
+
+    fn fetch_result(&self, url: &str) -> Result<Value, SourceError> {
         let fail = |cause: String| SourceError::Unavailable(format!("{url}: {cause}"));
-        let mut response = self.agent.get(&url).call().map_err(|error| fail(error.to_string()))?;
+        let mut response = self.agent.get(url).call().map_err(|error| fail(error.to_string()))?;
         let bytes = response.body_mut().with_config().limit(MAX_RESPONSE_BYTES).read_to_vec();
         match serde_json::from_slice(&bytes.map_err(|error| fail(error.to_string()))?) {
-            Ok(Response { result: Some(result), .. }) => parse(result).map_err(|error| {
-                SourceError::Unsupported(format!(
-                    "{url}: unexpected result: {}",
-                    error.to_string().escape_debug()
-                ))
-            }),
+            Ok(Response { result: Some(result), .. }) => Ok(result),
             Ok(Response { error: Some(error), .. }) => {
                 Err(parse_pruning_error(&error).unwrap_or_else(|| fail(error.to_string())))
             }

@@ -109,7 +109,7 @@ impl RpcClient {
     }
 
     /// Returns the highest value of `method` at heights that are spread evenly from `first_height` to the tip, both
-    /// included. A source may have pruned its state, so a failure only causes a warning that names `flag`.
+    /// included. A source may have pruned its state, so a failure only ends the descent, with a warning that names `flag`.
     fn sample_maximum(
         &self,
         first_height: u64,
@@ -118,18 +118,21 @@ impl RpcClient {
     ) -> Result<u32, SourceError> {
         let last_height = self.fetch_latest_height()?;
         let stride = last_height.saturating_sub(first_height).div_ceil(SIZE_SAMPLE_COUNT).max(1);
-        let (mut maximum, mut last_error) = (0, None);
-        for height in (first_height..last_height).step_by(stride as usize).chain([last_height]) {
+        let heights =
+            Vec::from_iter((first_height..last_height).step_by(stride as usize).chain([last_height]));
+        let mut maximum = 0;
+        for height in heights.into_iter().rev() {
             match self.call(&format!("/{method}?height={height}"), &parse) {
                 Ok(value) => maximum = maximum.max(value),
-                Err(error) => last_error = Some(error),
+                Err(error) => {
+                    let cause = error.to_string();
+                    tracing::warn!(
+                        "the default of {flag} may be too low for the chain's history: {}",
+                        cause.escape_debug()
+                    );
+                    break;
+                }
             }
-        }
-        if let Some(error) = last_error {
-            tracing::warn!(
-                "the default of {flag} may be too low for the chain's history: {}",
-                error.to_string().escape_debug()
-            );
         }
         Ok(maximum)
     }

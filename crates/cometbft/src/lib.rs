@@ -3,6 +3,7 @@
 //! A [`GenesisFile`] builds the [`Ledger`](cistern_ledger::Ledger). A [`Converter`] turns the blocks of a [`Source`], such as
 //! an [`RpcClient`], into records. [`rpc::serve_rpc`] answers CometBFT's RPC from a node.
 
+mod backoff;
 mod certificate;
 mod client;
 mod convert;
@@ -17,6 +18,7 @@ mod test_chain;
 mod transition;
 mod validators;
 
+pub use backoff::Backoff;
 pub use client::RpcClient;
 pub use convert::{Converter, Source, SourceError, compute_block_id};
 pub use genesis::{GenesisError, GenesisFile, GenesisOptions, GenesisValidator, LEDGER_NAME};

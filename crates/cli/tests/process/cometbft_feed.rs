@@ -81,6 +81,18 @@ fn export_and_feed_repeat_only_the_requests_that_failed() {
 }
 
 #[test]
+fn genesis_repeats_the_requests_that_failed() {
+    let workspace = Workspace::new(0);
+    let (chain, _) = start_chain(&workspace, 5020);
+    let expected = workspace.read_file("comet.toml");
+    let (_, proxy) = start_proxy(&chain, |targets| {
+        (targets.len() % 10 == 0).then(|| json!({ "error": { "data": "busy" } }))
+    });
+    write_genesis(&workspace, proxy, "");
+    assert_eq!(workspace.read_file("comet.toml"), expected);
+}
+
+#[test]
 fn feed_splits_a_batch_that_exceeds_the_request_limit() {
     let workspace = Workspace::new(0);
     let (_chain, source) = start_chain(&workspace, 5030);

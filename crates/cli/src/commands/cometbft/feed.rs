@@ -3,13 +3,12 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result, anyhow};
-use cistern_cometbft::{Converter, RpcClient, SourceError};
+use cistern_cometbft::{Backoff, Converter, RpcClient, SourceError};
 use cistern_node::NodeStatus;
 use serde::Deserialize;
 use ureq::http::StatusCode;
 
-use super::retry::{Backoff, RetryingSource};
-use super::{BATCH_BYTES, SourceOptions};
+use super::{BATCH_BYTES, RETRY_TIMEOUT, SourceOptions};
 use crate::client::ClientOptions;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -205,7 +204,7 @@ impl Feed<'_> {
         start_height: u64,
         end_height: u64,
     ) -> Result<(Converter, Vec<u8>), SourceError> {
-        let source = RetryingSource(&self.source);
+        let source = self.source.with_retry_timeout(RETRY_TIMEOUT);
         let converter = self.converter.take().filter(|converter| converter.get_next_height() == start_height);
         let mut converter = match converter.or_else(|| self.resume_converter(start_height)) {
             Some(converter) => converter,

@@ -1,18 +1,17 @@
 //! `cistern cometbft`, and the RPC listener of `cistern node`. All heights here are the chain's own.
 
 mod feed;
-mod retry;
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroU64};
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cistern_cometbft::{Converter, GenesisFile, GenesisOptions, RpcClient};
 use cistern_node::NodeHandle;
 
-use self::retry::RetryingSource;
 use super::write_output;
 use crate::UsageError;
 use crate::genesis::read_genesis_text;
@@ -20,6 +19,10 @@ use crate::units::Size;
 
 /// The records that are posted or written at once.
 const BATCH_BYTES: usize = 16 << 20;
+/// A request for a block, a commit or validators is given up once it has failed for this long.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
+/// The same for `genesis`, whose user waits.
+const GENESIS_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug, clap::Subcommand)]
 pub(crate) enum CometbftCommand {
@@ -110,7 +113,7 @@ fn print_genesis(flags: &GenesisFlags) -> Result<()> {
         max_validator_count: flags.max_validator_count,
         pin_height: flags.pin_height,
     };
-    let client = flags.source.create_client()?;
+    let client = flags.source.create_client()?.with_retry_timeout(GENESIS_RETRY_TIMEOUT);
     let mut file = GenesisFile::fetch(&client, options)?;
     // Symbols end at 64 KiB parts, so with default epochs a rebuild downloads a sixth more than history.
     file.coding.epoch_bytes *= 2;
@@ -151,7 +154,7 @@ fn export_blocks(options: &ExportOptions) -> Result<()> {
             "heights {from_height} to {until_height} are not a part of the chain's, {first_height} to {latest_height}"
         ))
     );
-    let source = RetryingSource(&client);
+    let source = client.with_retry_timeout(RETRY_TIMEOUT);
     let (mut converter, mut records) = (Converter::start(&source, first_height, from_height)?, Vec::new());
     while converter.get_next_height() <= until_height {
         let result = converter.write_records(&source, until_height + 1, (BATCH_BYTES, false), &mut records);
