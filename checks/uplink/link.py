@@ -1,6 +1,6 @@
 """A home link in network namespaces: home, a modem with a first-in first-out queue, a delay line, and clients.
 
-Clients have no route to each other. The delay line is a thread that copies packets between TUN devices.
+Packets between clients bypass the modem. The delay line is a thread that copies packets between TUN devices.
 """
 
 import collections

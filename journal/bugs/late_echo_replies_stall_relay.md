@@ -1,4 +1,4 @@
-# One host that delayed its echoes stopped a fed node's new bodies
+# One host that delayed its echoes stopped a fed node's new bodies (partly open)
 
 - **Found by:** a model that tried to break the fix of [backlog_collapses_relay](backlog_collapses_relay.md). Release 0.3.0 has it too.
 - **How it showed:** a host read an old body ten times, with echo delays that doubled up to 11 s, and then took each new body and never echoed it. On an idle
@@ -10,3 +10,12 @@
 - **Left:** the host's new bodies still hold slots for 2 s each. The followers' median lag reached 7 blocks of 0.5 s in one run on loaded cores, and 1 in a run of 190 s.
 - **Tests:** `late_echoes_of_one_host_start_no_rounds`, `late_echoes_of_one_host_do_not_lengthen_its_hold_on_slots_while_followers_are_prompt`,
   `round_ends_after_four_blocks`, `checks/regressions/late_echo_replies_stall_relay.py`.
+
+## Still open
+
+Another model kept the echoes of 16 connections 8 s late. Followers then lag by 28 to 36 blocks, once, for about 17 s; with fbac5cc6 they lagged by 138 and did not recover.
+`continuous_late_echoes_stall_relay.py` is expected to fail.
+
+- **Failed attempt:** a response may at most double the typical duration that held at its own start, so that concurrent ones do not compound. The lag still reached 23 blocks
+  in two runs on overloaded cores, and the change was undone.
+- **Not tried:** a bound on the slots that one address group's unechoed responses can hold.
