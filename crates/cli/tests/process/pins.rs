@@ -35,6 +35,21 @@ fn new_directory_gets_common_history_and_its_certificates_from_the_abandoned_bra
     }
 }
 
+/// A packed interval ends every batch at its checkpoint, which is on the abandoned branch.
+#[test]
+fn new_directory_gets_the_history_below_the_packed_interval_of_the_fork() {
+    let workspace = Workspace::new(1030);
+    workspace.write_pinned_genesis(600);
+    let old_node = start_node(&workspace, "--data-dir old");
+    assert_eq!(old_node.post_blocks(workspace.chain.create_fork(590).encode_records(0..1030)).0, 200);
+    let node = start_node(
+        &workspace,
+        &format!("--genesis pinned.toml --data-dir new --peer {}", old_node.listen_address),
+    );
+    assert_eq!(node.post_blocks(workspace.chain.encode_records(590..610)).0, 409);
+    node.wait_for_status(|status| status["header_height"].as_u64() >= Some(512));
+}
+
 #[test]
 fn archive_below_the_pin_is_verified_and_served_with_the_headers_of_a_peer() {
     let workspace = Workspace::new(150);

@@ -16,7 +16,12 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 const PROBATION_REQUEST_COUNT: u32 = 2;
 
 /// Takes the verdict on the headers of the conflicting `peer` from `first_height` on.
-pub(super) fn record_verdict(peer: &mut Peer, first_height: u64, result: &Result<(), JobError>) {
+pub(super) fn record_verdict(
+    node: &NodeState,
+    peer: &mut Peer,
+    first_height: u64,
+    result: &Result<(), JobError>,
+) {
     let request_count =
         if peer.is_on_probation() { PROBATION_REQUEST_COUNT } else { MAX_OUTSTANDING_REQUESTS };
     let prefix = &mut peer.common_prefix;
@@ -29,7 +34,11 @@ pub(super) fn record_verdict(peer: &mut Peer, first_height: u64, result: &Result
             if prefix.max_end_height.is_none() {
                 (prefix.max_end_height, prefix.max_false_response_count) = (Some(u64::MAX), request_count);
             }
-            prefix.lacks_last_certificate |= !is_probe && first_height < prefix.end_height;
+            // The descent links by hash, so it continues with a peer whose batch has lowered the anchor.
+            let is_anchor_lower =
+                node.local.get_inventory().anchor_height.is_some_and(|height| height < first_height);
+            prefix.lacks_last_certificate |=
+                !is_probe && !is_anchor_lower && first_height < prefix.end_height;
             common_end_height
         }
         _ => 0,
@@ -50,12 +59,16 @@ pub(super) fn find_probe_height(node: &NodeState, peer: &Peer) -> Option<u64> {
     if !has_offers || prefix.is_exhausted() || peer.pending_ban.is_some() {
         return None;
     }
-    if let Some((height, deadline)) = prefix.probe {
+    // A response above the anchor is not verified until the chain reaches it, so a lower anchor replaces the probe.
+    let anchor_height = node.local.get_inventory().anchor_height;
+    if let Some((height, deadline)) = prefix.probe
+        && anchor_height.is_none_or(|anchor_height| anchor_height >= height)
+    {
         return (node.get_time() >= deadline).then_some(height);
     }
     let heights = prefix.end_height..prefix.max_end_height?.min(announcement.tip?.height.saturating_add(1));
     let stored_end = heights.end.min(node.local.get_next_height());
-    (node.local.get_inventory().anchor_height.filter(|height| heights.contains(height)))
+    (anchor_height.filter(|height| heights.contains(height)))
         .or_else(|| (heights.start < stored_end).then(|| heights.start.midpoint(stored_end)))
 }
 

@@ -186,7 +186,7 @@ pub(crate) fn handle_verdict(
     let is_requested = peer.fork_check == ForkCheck::Requested(first_height);
     advance_check(peer, node.now.monotonic, first_height, result);
     if peer.is_conflicting() {
-        common_prefix::record_verdict(peer, first_height, result);
+        common_prefix::record_verdict(node, peer, first_height, result);
     }
     if is_requested && let Err(JobError::UncertifiedConflict { held_headers: Some(evidence), .. }) = result {
         // The retired validators may be the current ones of the peer, whose own search may end after the ban.

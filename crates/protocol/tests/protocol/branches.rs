@@ -381,6 +381,34 @@ fn peer_of_a_cleared_branch_offers_only_the_epochs_below_the_fork() {
 }
 
 #[test]
+fn probe_of_a_cleared_branch_follows_the_anchor() {
+    let mut pair = Pair::connect_peer(0);
+    let set_anchor = |pair: &mut Pair, height| {
+        let inventory = Inventory { anchor_height: Some(height), ..Inventory::default() };
+        pair.protocol.handle_event(pair.now, Event::Outcome(Outcome::InventoryChanged(inventory)));
+    };
+    let get_verdict = |_| Err(JobError::ClearedConflict { probe_height: None, common_end_height: 0 });
+    set_anchor(&mut pair, 305);
+    let announcement = Announcement {
+        tip: Some(Tip { height: 309, id: BlockId([4; 32]), timestamp_ms: 0 }),
+        raw_heights: std::iter::once(0..310).collect(),
+        ..Announcement::default()
+    };
+    pair.protocol.handle_event(pair.now, receive_announcement(1, announcement));
+    let response = loop {
+        let response = pair.hold_next_response(get_verdict).expect("expected a request for height 305");
+        if pair.requested_heights.ends_with(&[305]) {
+            break response;
+        }
+        pair.protocol.handle_event(pair.now, response);
+    };
+    set_anchor(&mut pair, 250);
+    pair.protocol.handle_event(pair.now, response);
+    pair.run_steps(get_verdict);
+    assert!(pair.requested_heights.contains(&250), "{:?}", pair.requested_heights);
+}
+
+#[test]
 fn search_finds_each_fork_after_a_cleared_one() {
     for fork_height in CLEARED_HEIGHT..190 {
         let mut pair = Pair::new(0);
