@@ -135,7 +135,7 @@ function listWarnings(status) {
       status.coverage_verdict === "at_risk" &&
       "Too few holders have passed the latest audit. Add nodes, and keep any archive.",
     isAuditInconclusive(status) &&
-      "Too few holders have answered the latest audit. The node repeats it; keep any archive meanwhile.",
+      "The latest audit was unanswered, interrupted or delayed. The node repeats it; keep any archive meanwhile.",
     status.connected_peer_count === 0 && "No peer is connected. Check --peer.",
     ...listSeedWarnings(status),
     status.manifest_key_alarm && `False manifest: ${status.manifest_key_alarm}. The operators must replace those keys.`,

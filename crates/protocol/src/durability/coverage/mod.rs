@@ -61,7 +61,11 @@ const MAX_PAUSED_STALL_TIME: Duration = Duration::from_secs(3);
 pub(crate) struct Coverage {
     audit: Option<Audit>,
     /// Whether `audit` waits for an epoch that a read rebuilds.
-    pub(crate) is_audit_paused: bool,
+    is_audit_paused: bool,
+    /// Whether `audit` continues beside an urgent fetch.
+    has_audit_precedence: bool,
+    /// Whether the latest audit that loaded holders may not refuse has ended with no result, so that `result` is outdated.
+    was_interrupted: bool,
     schedule: AuditSchedule,
     /// An audit that the operator asked for, with its epoch if one was named.
     requested_audit: Option<Option<u64>>,
@@ -93,6 +97,8 @@ impl Coverage {
         let mut coverage = Self {
             audit: None,
             is_audit_paused: false,
+            has_audit_precedence: false,
+            was_interrupted: false,
             schedule,
             requested_audit: None,
             running_request: None,
@@ -157,6 +163,11 @@ impl Coverage {
     /// Whether an audit is in progress or requested.
     pub(crate) fn is_auditing(&self) -> bool {
         self.audit.is_some() || self.requested_audit.is_some()
+    }
+
+    /// Whether an audit outlasts the current urgent fetch.
+    pub(crate) fn is_auditing_during_fetch(&self) -> bool {
+        self.is_audit_paused || self.has_audit_precedence
     }
 
     /// Whether an audit or a repair is in progress.
@@ -243,21 +254,24 @@ impl Coverage {
             needs.idle_epochs.gaps(epochs).next().is_none()
                 && (!local.get_inventory().slice_epochs.is_empty() || peering.is_leaving())
         });
-        let is_rebuilt_for_read = |epoch| {
-            streams.iter_windows(local).any(|window| window.is_read && window.next_epoch == epoch)
-                && rebuild
-                    .get_stall_time(node.get_time(), epoch)
-                    .is_none_or(|time| time < MAX_PAUSED_STALL_TIME)
+        let is_read =
+            |epoch| streams.iter_windows(local).any(|window| window.is_read && window.next_epoch == epoch);
+        let is_stalled = |epoch| {
+            rebuild.get_stall_time(node.get_time(), epoch).is_some_and(|time| time >= MAX_PAUSED_STALL_TIME)
         };
+        let mut urgent_epochs =
+            needs.coded_epochs.iter().copied().filter(|epoch| !needs.idle_epochs.contains(epoch));
         let is_any_urgent = needs.is_any_urgent(&needs.coded_epochs);
+        let can_continue = self.audit.as_ref().is_some_and(|audit| !audit.has_timed_out(node));
+        // Streams stall when holders are lost, so their retries must not interrupt every audit that would show it.
+        self.has_audit_precedence =
+            is_any_urgent && can_continue && self.was_interrupted && lacks_only_idle_slices;
         // Reads may follow each other faster than an audit ends, so they only pause it.
         self.is_audit_paused = is_any_urgent
-            && self.audit.as_ref().is_some_and(|audit| !audit.has_timed_out(node))
-            && needs
-                .coded_epochs
-                .iter()
-                .all(|&epoch| needs.idle_epochs.contains(&epoch) || is_rebuilt_for_read(epoch));
-        if is_any_urgent && !self.is_audit_paused {
+            && can_continue
+            && !self.has_audit_precedence
+            && urgent_epochs.all(|epoch| is_read(epoch) && !is_stalled(epoch));
+        if is_any_urgent && !self.is_audit_paused && !self.has_audit_precedence {
             self.interrupt_audit(node, peering, fetcher, actions);
             self.repairer.end_repair();
         } else if self.is_join_waiting && self.requested_audit.is_some() && !self.is_running() {
@@ -384,6 +398,7 @@ impl Coverage {
         self.audit_count += u64::from(audit.kind == AuditKind::Sampling);
         self.schedule.record_end(audit.kind, audit.is_finished(node, peering, fetcher));
         if audit.kind == AuditKind::Sampling && !audit.is_background {
+            self.was_interrupted = true;
             self.schedule.postpone_periodic_audit(node, fetcher);
         }
         Some(audit)
@@ -413,7 +428,7 @@ impl Coverage {
             tracing::info!(epoch, busy_holder_count, "most holders did not answer an audit");
             // Loaded holders refuse a background audit, so it shows nothing.
             if kind == AuditKind::Sampling && !audit.is_background {
-                (self.result, self.coded_tallies) = (Some(Arc::new(result)), coded_tallies);
+                self.set_result(result, coded_tallies);
                 self.report_unanswered_audit(node, fetcher, audit);
             }
             return;
@@ -485,10 +500,24 @@ impl Coverage {
                     is_shortfall_persistent,
                 );
             }
-            (self.result, self.coded_tallies) = (Some(Arc::new(result)), coded_tallies);
+            self.set_result(result, coded_tallies);
             self.report_persistent_shortfall(node);
         }
         self.publish_alarm(node, had_alarm);
+    }
+
+    fn set_result(&mut self, result: AuditResult, coded_tallies: Tallies) {
+        (self.result, self.coded_tallies, self.was_interrupted) =
+            (Some(Arc::new(result)), coded_tallies, false);
+    }
+
+    /// Whether `result` is that of the latest audit, and other work has not delayed the next one by a whole interval.
+    fn is_result_current(&self, node: &NodeState) -> bool {
+        let is_overdue = self.audit.is_none()
+            && self
+                .schedule
+                .is_periodic_due(node.get_time().saturating_sub(node.config.coverage.audit_interval));
+        self.result.is_some() && !self.was_interrupted && !is_overdue
     }
 
     /// Takes the latest result, in which most holders did not answer. It changes only the verdict and the alarm.
@@ -627,7 +656,7 @@ impl Coverage {
             .map(get_verdict)
             .reduce(|alarm, latest| if alarm == Verdict::Saved { latest } else { alarm });
         match verdict.or(audited_tally.copied().map(get_verdict)) {
-            Some(Verdict::Saved) if self.result.is_some() => CoverageVerdict::Safe,
+            Some(Verdict::Saved) if self.is_result_current(node) => CoverageVerdict::Safe,
             Some(Verdict::NotSaved) => CoverageVerdict::AtRisk,
             Some(Verdict::Unknown) if self.schedule.is_shortfall_persistent(node.get_time()) => {
                 CoverageVerdict::AtRisk

@@ -21,7 +21,7 @@ pub enum CoverageVerdict {
     Safe,
     /// Too few holders exist, or too few pass.
     AtRisk,
-    /// No check has had a result, or too few holders answered the latest one.
+    /// No check has had a result, or the latest one is overdue, was interrupted, or had too few answers.
     #[default]
     NotChecked,
 }

@@ -34,8 +34,8 @@ impl Protocol {
             node.config.peering.max_outbound_count >= get_checked_holder_count(&node.config.coding);
         let raw_epoch = self.needs.raw_epochs.iter().find(|&&epoch| !node.local.lacks_only_new_bodies(epoch));
         if let Some(&epoch) = self.needs.coded_epochs.first().or(raw_epoch) {
-            // A paused audit would count a replaced holder as one that has left.
-            let may_replace_peers = !self.coverage.is_audit_paused;
+            // The audit would count a replaced holder as one that has left.
+            let may_replace_peers = !self.coverage.is_auditing_during_fetch();
             PeerNeed::Rebuilding {
                 epoch,
                 is_stalled: may_replace_peers && self.rebuild.has_stalled_epoch(),

@@ -458,3 +458,25 @@ fn alarm_outlasts_restarts_until_an_audit_ends_it() {
         assert_eq!(network.restart_node().get_status().coverage.coverage_alarm, None);
     }
 }
+
+#[test]
+fn retries_of_a_stalled_stream_neither_keep_the_verdict_safe_nor_prevent_the_alarm() {
+    let inventory =
+        Inventory { slice_epochs: create_set(0..2), saved_epochs: create_set(0..2), ..Inventory::default() };
+    let mut network = Network::with_config(2, inventory, |config| config.block_interval_ms = 3_600_000);
+    network.answers_pings = true;
+    assert_eq!(run_audit(network.add_holders(0..12, Honest)).coverage_verdict, CoverageVerdict::Safe);
+    network.behaviors.values_mut().for_each(|holder| *holder = Busy);
+    let mut verdicts = Vec::new();
+    for index in 0..100 {
+        if !network.get_status().coverage.is_auditing {
+            network.protocol.request_audit(Some(0));
+        }
+        let stream = StreamId(index);
+        network.run_for(1).events.push(Event::StreamOpened { stream, heights: BLOCKS_PER_EPOCH..u64::MAX });
+        network.run_for(4).events.push(Event::StreamClosed(stream));
+        verdicts.push(network.get_status().coverage.coverage_verdict);
+    }
+    verdicts.dedup();
+    assert_eq!(verdicts, [CoverageVerdict::NotChecked, CoverageVerdict::AtRisk]);
+}
