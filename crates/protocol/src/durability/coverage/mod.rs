@@ -443,7 +443,7 @@ impl Coverage {
             let has_shortfall = has_enough_claims && live_slice_count < alarm_count;
             self.schedule.record_shortfall(node, fetcher, has_shortfall, true, audit);
         }
-        let is_shortfall_persistent = self.schedule.is_answered_shortfall_persistent(node.get_time());
+        let is_shortfall_persistent = self.schedule.is_answered_shortfall_persistent();
         node.proofs.unsaved_epochs = select_verdict(Verdict::NotSaved);
         if is_shortfall_persistent {
             node.proofs.unsaved_epochs.extend(select_verdict(Verdict::Unknown));
@@ -530,7 +530,7 @@ impl Coverage {
 
     /// Adds the epochs with too few verified slices in the latest result to the alarm, if earlier audits agree.
     fn report_persistent_shortfall(&mut self, node: &NodeState) {
-        if self.schedule.is_shortfall_persistent(node.get_time()) {
+        if self.schedule.is_shortfall_persistent() {
             let mut tallies = self.alarm.take().map(|(tallies, _)| tallies).unwrap_or_default();
             tallies.extend(select_low_tallies(&node.config.coding, &self.coded_tallies));
             self.alarm = Some((tallies, AuditKind::Sampling));
@@ -543,7 +543,7 @@ impl Coverage {
             .alarm
             .as_ref()
             .filter(|(tallies, _)| !tallies.is_empty() && node.config.role != Role::Reader);
-        let is_persistent = self.schedule.is_shortfall_persistent(node.get_time());
+        let is_persistent = self.schedule.is_shortfall_persistent();
         let bytes = alarm.map_or_else(Vec::new, |(tallies, kind)| {
             StoredAlarm::new(tallies, *kind, is_persistent).encode()
         });
@@ -658,9 +658,7 @@ impl Coverage {
         match verdict.or(audited_tally.copied().map(get_verdict)) {
             Some(Verdict::Saved) if self.is_result_current(node) => CoverageVerdict::Safe,
             Some(Verdict::NotSaved) => CoverageVerdict::AtRisk,
-            Some(Verdict::Unknown) if self.schedule.is_shortfall_persistent(node.get_time()) => {
-                CoverageVerdict::AtRisk
-            }
+            Some(Verdict::Unknown) if self.schedule.is_shortfall_persistent() => CoverageVerdict::AtRisk,
             Some(Verdict::Saved | Verdict::Unknown) | None => CoverageVerdict::NotChecked,
         }
     }

@@ -58,20 +58,16 @@ struct Shortfall {
     /// The start of the first.
     since: Option<Duration>,
     audit_count: u8,
-    /// Whether it was persistent before the node's restart.
-    is_restored: bool,
+    /// It changes only at the end of an audit, as the alarm does. A restart keeps it.
+    is_persistent: bool,
 }
 
 impl Shortfall {
-    fn add_audit(&mut self, audit: &Audit) {
-        self.since.get_or_insert(audit.started_at);
+    fn add_audit(&mut self, now: Duration, audit: &Audit) {
+        let since = *self.since.get_or_insert(audit.started_at);
         self.audit_count = self.audit_count.saturating_add(1);
-    }
-
-    fn is_persistent(&self, now: Duration) -> bool {
-        self.is_restored
-            || self.audit_count >= PERSISTENT_SHORTFALL_COUNT
-                && self.since.is_some_and(|since| now >= since + MIN_SHORTFALL_DURATION)
+        self.is_persistent |=
+            self.audit_count >= PERSISTENT_SHORTFALL_COUNT && now >= since + MIN_SHORTFALL_DURATION;
     }
 }
 
@@ -185,16 +181,16 @@ impl AuditSchedule {
         fetcher: &mut Fetcher,
         is_shortfall_persistent: bool,
     ) {
-        self.shortfall.is_restored = is_shortfall_persistent;
+        self.shortfall.is_persistent = is_shortfall_persistent;
         self.expedite_periodic_audit(node, fetcher);
     }
 
-    pub(super) fn is_shortfall_persistent(&self, now: Duration) -> bool {
-        self.shortfall.is_persistent(now)
+    pub(super) fn is_shortfall_persistent(&self) -> bool {
+        self.shortfall.is_persistent
     }
 
-    pub(super) fn is_answered_shortfall_persistent(&self, now: Duration) -> bool {
-        self.answered_shortfall.is_persistent(now)
+    pub(super) fn is_answered_shortfall_persistent(&self) -> bool {
+        self.answered_shortfall.is_persistent
     }
 
     /// Takes the result of a sampling audit. Loaded holders refuse a background one, so it shows no shortfall.
@@ -219,12 +215,12 @@ impl AuditSchedule {
             return;
         }
         if !audit.is_background {
-            self.shortfall.add_audit(audit);
+            self.shortfall.add_audit(node.get_time(), audit);
             if is_answered {
-                self.answered_shortfall.add_audit(audit);
+                self.answered_shortfall.add_audit(node.get_time(), audit);
             }
         }
-        if self.answered_shortfall.audit_count < PERSISTENT_SHORTFALL_COUNT {
+        if !self.answered_shortfall.is_persistent {
             self.expedite_periodic_audit(node, fetcher);
         }
     }

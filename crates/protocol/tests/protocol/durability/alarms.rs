@@ -480,3 +480,18 @@ fn retries_of_a_stalled_stream_neither_keep_the_verdict_safe_nor_prevent_the_ala
     verdicts.dedup();
     assert_eq!(verdicts, [CoverageVerdict::NotChecked, CoverageVerdict::AtRisk]);
 }
+
+#[test]
+fn verdict_and_alarm_of_quick_audits_change_together() {
+    let mut network = stall_holders(9, Busy);
+    for _ in 0..3 {
+        run_audit(&mut network);
+    }
+    let coverage = network.run_for(200).get_status().coverage;
+    assert_eq!((coverage.coverage_verdict, coverage.coverage_alarm), (CoverageVerdict::NotChecked, None));
+    let coverage = run_audit(&mut network);
+    assert_eq!(
+        (coverage.coverage_verdict, coverage.coverage_alarm.is_some()),
+        (CoverageVerdict::AtRisk, true)
+    );
+}
