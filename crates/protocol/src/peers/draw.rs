@@ -68,6 +68,10 @@ impl Peering {
         dials.chain(handshakes).filter(is_first_dial).count()
     }
 
+    pub(crate) fn is_key_connected(&self, key: PeerKey) -> bool {
+        self.connections.find_joined(key).is_some()
+    }
+
     /// When this node last drew the connected peer with `key`. That is `now` for an outbound one.
     pub(crate) fn get_draw_time(&self, now: Duration, key: PeerKey) -> Option<Duration> {
         self.connections.find_joined(key)?.1.get_draw_time(now)

@@ -462,8 +462,45 @@ fn confirmation_outlasts_a_dispute_that_a_larger_draw_ends() {
 #[test]
 fn only_a_conclusive_draw_overrules_peers_that_cannot_be_dialed() {
     let mut follower = start_confirmed_follower();
-    follower.meet_peers(100..160, false, 0).meet_peers(20..35, true, HOUR_MS);
+    follower.connect_undialable_peers(100..160);
+    follower.meet_peers(20..35, true, HOUR_MS);
     // This outlasts the time after which a dispute ends the confirmation.
-    assert!((0..20).all(|_| follower.becomes_ready(None)) && follower.clock_origin_unix_ms.is_some());
+    for _ in 0..20 {
+        (100..160).for_each(|index| follower.receive_clock(index, follower.true_unix_ms));
+        assert!(follower.becomes_ready(None) && follower.clock_origin_unix_ms.is_some());
+    }
     assert!(!follower.meet_peers(35..36, true, HOUR_MS).becomes_ready(None));
+}
+
+impl Follower {
+    fn connect_undialable_peers(&mut self, indices: Range<u8>) {
+        for index in indices {
+            for mut event in list_peer_handshake_events(index, false) {
+                if let Event::Connected { address, .. } = &mut event {
+                    *address = get_subnet_address(index);
+                }
+                self.node.handle_event(self.now, event);
+            }
+            self.receive_clock(index, self.true_unix_ms);
+        }
+    }
+}
+
+#[test]
+fn inbound_peers_that_have_left_do_not_overrule_a_draw() {
+    let mut follower = start_confirmed_follower();
+    follower.meet_peers(100..106, false, 0).meet_peers(20..23, true, HOUR_MS);
+    assert!(!follower.becomes_ready(None));
+}
+
+#[test]
+fn confirmation_is_not_saved_during_a_dispute() {
+    let mut follower = start_confirmed_follower();
+    let origin_unix_ms = follower.clock_origin_unix_ms;
+    follower.meet_peers(20..22, true, HOUR_MS).advance_time(INTERVAL_MS);
+    let actions = Vec::from_iter(std::iter::from_fn(|| follower.node.poll_action(follower.now)));
+    assert!(actions.iter().any(|action| matches!(action, Action::Run(Job::SaveClockOrigin(None)))));
+    follower.clock_origin_unix_ms = None;
+    assert!(follower.meet_peers(30..36, true, 0).becomes_ready(None));
+    assert_eq!(follower.clock_origin_unix_ms, origin_unix_ms);
 }

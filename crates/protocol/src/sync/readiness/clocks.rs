@@ -89,6 +89,8 @@ pub(super) struct Vote {
     reported_at: Duration,
     /// When this node last drew a node of the voter.
     drawn_at: Option<Duration>,
+    /// Whether the node was connected at its report, or at the last review since.
+    is_connected: bool,
 }
 
 impl Vote {
@@ -144,7 +146,14 @@ impl PeerClocks {
         }
         self.votes.insert(
             voter,
-            Vote { key: peer.key, ip: peer.address.ip(), samples, reported_at: now.monotonic, drawn_at },
+            Vote {
+                key: peer.key,
+                ip: peer.address.ip(),
+                samples,
+                reported_at: now.monotonic,
+                drawn_at,
+                is_connected: true,
+            },
         );
         if self.votes.len() > MAX_VOTE_COUNT {
             // Anyone can connect and stay, so the latest draws remain, and not the latest reports.
@@ -156,6 +165,10 @@ impl PeerClocks {
             self.votes.remove(&evicted);
         }
         is_new
+    }
+
+    pub(super) fn mark_connected_voters(&mut self, is_connected: impl Fn(PeerKey) -> bool) {
+        self.votes.values_mut().for_each(|vote| vote.is_connected = is_connected(vote.key));
     }
 
     /// Takes the draws of connected peers since their last reports.
@@ -223,13 +236,16 @@ impl PeerClocks {
     }
 
     /// Whether over 40% of the drawn clocks are later than `origin`. Most nodes cannot be dialed, so a draw may stay too
-    /// small to be conclusive. It then counts only if over 40% of all clocks are later too.
+    /// small to be conclusive. It then counts only if over 40% of all clocks are later too, with or without those
+    /// of the undrawn peers that have left.
     pub(super) fn is_disputed_by_draw(&self, now: Now, origin: i128) -> bool {
         let is_later = |reported| self.is_later(reported, origin);
         let drawn_votes = self.count_votes(now, |vote| vote.is_drawn(now), is_later);
         drawn_votes.exceeds_liar_fraction()
             && (drawn_votes.is_conclusive()
-                || self.count_votes(now, |_| true, is_later).exceeds_liar_fraction())
+                || self.count_votes(now, |_| true, is_later).exceeds_liar_fraction()
+                || (self.count_votes(now, |vote| vote.is_connected || vote.is_drawn(now), is_later))
+                    .exceeds_liar_fraction())
     }
 
     fn is_later(&self, reported_origin: i128, origin: i128) -> bool {

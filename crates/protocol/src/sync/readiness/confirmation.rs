@@ -41,6 +41,7 @@ impl ClockConfirmation {
         let now = node.now;
         let local_origin = compute_origin_unix_ms(now, now.unix_ms);
         let was_confirmed = self.is_current(now);
+        let was_saved = was_confirmed && self.disputed_since.is_none();
         self.disputed_since = (clocks.is_disputed_by_draw(now, local_origin))
             .then(|| self.disputed_since.unwrap_or(now.monotonic));
         let is_confirmed = match self.disputed_since {
@@ -49,7 +50,11 @@ impl ClockConfirmation {
         };
         if is_confirmed != was_confirmed {
             self.origin_unix_ms = is_confirmed.then_some(local_origin);
-            actions.run_job(Job::SaveClockOrigin(self.origin_unix_ms));
+        }
+        // A restart forgets the dispute, so it must forget the confirmation too.
+        let is_saved = is_confirmed && self.disputed_since.is_none();
+        if is_saved != was_saved {
+            actions.run_job(Job::SaveClockOrigin(self.origin_unix_ms.filter(|_| is_saved)));
         }
     }
 

@@ -147,6 +147,7 @@ impl Readiness {
     ) -> bool {
         let now = node.get_time();
         if now >= self.next_review_at {
+            self.peer_clocks.mark_connected_voters(|key| peering.is_key_connected(key));
             self.peer_clocks.mark_drawn_voters(|key| peering.get_draw_time(now, key));
             self.confirmation.review_clock(node, peering, actions, &self.peer_clocks, false);
             self.review_votes(node.now);
