@@ -15,7 +15,8 @@ It needs 60% of the counted holders to stay and be honest. 157 of 212 are 74%, s
 rebuilt. But the operator had only 14% left to lose instead of 40%, and nothing limited the share of such holders: 200 of them gave exit 0 too.
 
 No challenge can exclude a liar that serves until the deletion and stops then. That one counts toward the 40%, whatever is asked. What a challenge can
-ensure is that it counts no holder that an audit or a rebuild at the same time would find useless. The verdicts then agree.
+ensure is that it counts no holder that serves no droplets. One that
+[withholds only some epochs](one_delivery_covers_withheld_epoch.md) still counts.
 
 ## Options
 
