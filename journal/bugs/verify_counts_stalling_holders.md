@@ -42,6 +42,7 @@ ends as soon as enough holders have delivered.
 - **Time:** those bytes take 6 s at 100 Mbit/s. A link under about 1 Mbit/s cannot finish within a challenge's 10 minutes; the chain itself needs 3.2.
 - **Memory:** droplets wait for their check in a 32nd of the decode budget, at least 4 MiB, and the check takes as much again.
   Each check passes over the epoch once, so a proof makes about 3 passes at a memory limit of 1 GiB, and 13 to 30 at the least limit.
+- **Slow links,** one run each on loaded cores: with 30% stalling holders, a prune of 256 MiB at 4 Mbit/s took 182 s against 6. With 32 MiB epochs at 400 kbit/s it took 439 s against 22.
 - **Availability:** a holder that is too busy to send a droplet no longer counts, so prunes wait longer during an overload.
 
 Simulated with `--tick-ms 5 --max-address-count 512`, one run each:
