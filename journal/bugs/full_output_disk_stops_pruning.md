@@ -9,3 +9,5 @@
 - **Tests:** `output_whose_deliveries_keep_failing_delays_no_prune`; `checks/regressions/full_output_disk_stops_pruning.py`.
 - **The script** first required the storage cap, which its control missed too: the output fetched part of a pruned epoch again from peers that were
   about to prune it. Its five nodes can rebuild nothing, so no proof removes that part. It now requires that no epoch stays wholly raw.
+- **Still open:** the original script, which requires the storage cap, is `full_output_disk_exceeds_cap.py`, and is expected to fail. It ends with 67 to 117 MB against a cap of 11,
+  where the bug had 679. Its control has missed the cap too.
