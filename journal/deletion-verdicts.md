@@ -34,6 +34,9 @@ must rest on no manifest key. [Drains](drain.md) have their own entry. The answe
 | Script | Network | Result, on five loaded cores |
 | --- | --- | --- |
 | `mixed_releases_prove_copies` | 140 nodes, every second one of fbac5cc6 | All prune within 40 s, `verify --archive` exits 0, and both releases rebuild. |
-| `prunes_end_among_liars` | 140 nodes and 580 mock peers: 75% undialable, a third lying, and 200 dead addresses | The same within three minutes, after [one fix](bugs/dead_addresses_prolong_shard_proof.md). |
+| `prunes_end_among_liars` | 140 nodes and 580 mock peers: 75% undialable, a third lying, and 200 dead addresses | The same within three minutes, after [one fix](bugs/dead_addresses_prolong_shard_proof.md), and before proofs needed whole droplets. |
 
 Both lower `min_saved_slices` to 110, about the least with which a bundle can be saved, since 200 honest dialable nodes would take a network of 1,200.
+
+**`prunes_end_among_liars` misses its 240 s on the code of 579949a1,** and is expected to fail. On 32 moderately loaded cores, 137 of 140 nodes had then pruned both epochs, and 131 their
+certificates; `verify --archive` exited 0. On overloaded cores, at 95139cfc, all had pruned the epochs and 61 the certificates. Whether the others only need longer was not measured, and the cause was not traced.
