@@ -140,6 +140,16 @@ impl Requests {
         }
     }
 
+    /// Lets the next source be drawn at once, if `refused` was the last request of its need that could end in time.
+    pub(super) fn end_draw_delay(&mut self, refused: &PendingRequest) {
+        let (requester, request) = (refused.requester, &refused.request);
+        if self.iter_need_claims(requester, request).all(|claim| claim.is_expired)
+            && let Some(record) = self.needs.get_mut(requester, request).filter(|record| record.is_expired)
+        {
+            record.started_at_s = f64::NEG_INFINITY;
+        }
+    }
+
     /// Ends the deadline of a need whose response is verified, and cancels its other requests.
     pub(crate) fn finish_need(&mut self, requester: Requester, request: &Request, actions: &mut Actions) {
         if self.needs.remove(requester, request).is_some_and(|record| record.is_expired) {

@@ -377,7 +377,10 @@ impl Requests {
                 peer.record_busy(now, Duration::from_millis(retry_after_ms.into()))
             }
             Refusal::Cancelled if pending.is_cancelled || pending.is_retracted => {}
-            Refusal::Cancelled | Refusal::Unavailable => peer.record_failure(now),
+            Refusal::Cancelled | Refusal::Unavailable => {
+                peer.record_failure(now);
+                self.end_draw_delay(&pending);
+            }
         }
         Some(pending)
     }
