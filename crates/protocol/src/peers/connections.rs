@@ -114,6 +114,11 @@ impl Connection {
         }
     }
 
+    /// Whether the peer claims an introduction that has not reached this node.
+    pub(super) fn awaits_introduction(&self) -> bool {
+        self.info.is_introduced && self.introducer.is_none()
+    }
+
     /// The listening address that this connection stands for. A peer cannot claim that of another host.
     pub(super) fn get_listen_address(&self) -> Option<SocketAddr> {
         if self.info.is_outbound {

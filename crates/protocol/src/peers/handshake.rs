@@ -56,8 +56,10 @@ impl Peering {
             source = self.dialer.finish_dial(address).unwrap_or(source);
             self.dialer.gossip_success_count += usize::from(source.is_gossip());
             self.finish_dial_back(address, Some(key));
-        } else if let Some((existing_id, existing)) =
-            self.connections.find_joined(key).filter(|_| introducer.is_none())
+        } else if let Some((existing_id, existing)) = self
+            .connections
+            .find_joined(key)
+            .filter(|(_, peer)| introducer.is_none() && !peer.info.is_introduced)
         {
             self.reachability.note_second_connection(now, existing_id, existing);
         }
@@ -89,8 +91,8 @@ impl Peering {
         if !self.admit_successor_key(&mut connection, actions) {
             return actions.push(Action::Disconnect(id));
         }
-        let Connection { info: PeerInfo { key, address, is_outbound, .. }, opened_at: now, is_visit, .. } =
-            connection;
+        let PeerInfo { key, address, is_outbound, is_introduced, .. } = connection.info;
+        let Connection { opened_at: now, is_visit, .. } = connection;
         if !self.admit_key(now, key, address, is_outbound) {
             return actions.push(Action::Disconnect(id));
         }
@@ -115,6 +117,7 @@ impl Peering {
                 | if self.is_leaving { DRAIN_CAPABILITY | TEMPORARY_PEER_FLAG } else { 0 }
                 | super::POOLED_DROPLETS_CAPABILITY
                 | super::DROPLET_SAMPLES_CAPABILITY
+                | if is_introduced { super::INTRODUCED_PEER_FLAG } else { 0 }
                 | if self.config.has_storage_role { super::STORAGE_ROLE_FLAG } else { 0 }
                 | if self.config.is_temporary || self.is_upload_paused() { TEMPORARY_PEER_FLAG } else { 0 },
             release: self.config.release,
@@ -158,6 +161,9 @@ impl Peering {
                 self.last_mismatch = Some(mismatch.clone());
             }
             return Err(mismatch);
+        }
+        if hello.capabilities & super::INTRODUCED_PEER_FLAG != 0 {
+            self.mark_introduced(now, id);
         }
         let Some(PeerInfo { key, address, is_outbound, is_introduced, .. }) =
             self.connections.get(id).map(|found| found.info.clone())

@@ -65,7 +65,7 @@ impl Peering {
         actions: &mut Actions,
     ) -> Result<(), String> {
         let inbound = self.connections.iter_joined().filter(|(_, connection)| !connection.info.is_outbound);
-        let Some(info) = self.connections.get(id).map(|connection| &connection.info) else { return Ok(()) };
+        let Some(Connection { info, introducer, .. }) = self.connections.get(id) else { return Ok(()) };
         if inbound.clone().count() < self.config.max_inbound_count {
             return Ok(());
         }
@@ -77,6 +77,8 @@ impl Peering {
             return Err(REFUSAL_REASON.to_owned());
         };
         let is_entitled = now >= opened_at + LEASE_DURATION
+            // This node has requested the peer.
+            || introducer.is_some()
             || neighbor_count > subnet_counts.get(&info.subnet).map_or(1, |count| count + 1)
             // Release 0.2.0 expects to be admitted.
             || capabilities & INBOUND_LEASES_CAPABILITY == 0;

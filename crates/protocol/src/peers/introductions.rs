@@ -395,9 +395,22 @@ impl Peering {
         self.start_attempt(now, id, holder, None, actions);
     }
 
+    /// Takes the claim of the peer on `id` that it was introduced. Its connection then proves nothing about dialability,
+    /// and is closed unless this node's own introduction arrives within `CONNECT_TIMEOUT`.
+    pub(super) fn mark_introduced(&mut self, now: Duration, id: ConnectionId) {
+        if let Some(Connection { info, introducer: introducer @ None, .. }) = self.connections.get_mut(id)
+            && !info.is_outbound
+        {
+            info.is_introduced = true;
+            *introducer = self.introductions.finish_attempt(now, info.key, info.address);
+        }
+    }
+
     /// Notes that the introduced peer on `id` has joined. It has consented, so its attempt was none at a third party.
     pub(super) fn record_introduced_peer(&mut self, now: Duration, id: ConnectionId) {
-        let Some(connection) = self.connections.get_mut(id) else { return };
+        let Some(connection) = self.connections.get_mut(id).filter(|peer| peer.introducer.is_some()) else {
+            return;
+        };
         let attempt = self.introductions.find_attempt(connection.info.key, connection.info.address);
         let side = attempt.and_then(|(_, attempt)| attempt.side);
         if side == Some(Side::Holder) {
@@ -423,12 +436,13 @@ impl Peering {
         let address = canonicalize_address(address);
         let introducer_scope =
             self.connections.get(id).and_then(|peer| Scope::from_ip(peer.info.address.ip()));
-        let target = get_target(address);
+        let (target, joined) = (get_target(address), self.connections.find_joined(key));
+        let early_id = joined.filter(|(_, peer)| peer.awaits_introduction()).map(|(id, _)| id);
         if !self.book.is_allowed(address)
             || Scope::from_ip(address.ip()) < introducer_scope
             || key == self.key
             || self.bans.contains(key)
-            || self.connections.find_joined(key).is_some()
+            || (joined.is_some() && early_id.is_none())
             || self.introductions.attempts.contains_key(&target)
             || (side != Some(Side::Joiner) && self.introductions.count_allowed_attempts(now) == 0)
         {
@@ -440,8 +454,11 @@ impl Peering {
         self.introductions
             .attempts
             .insert(target, Attempt { started_at: now, key, introducer: Some(id), side });
+        if let Some(early_id) = early_id {
+            self.mark_introduced(now, early_id);
+            self.record_introduced_peer(now, early_id);
         // A dialable node waits for the other side's dial.
-        if self.reachability.estimate_dialability() != Some(true) {
+        } else if self.reachability.estimate_dialability() != Some(true) {
             let method = match is_dialable {
                 true => OpenMethod::Dial,
                 false => OpenMethod::SimultaneousOpen { is_tls_client: self.key < key },
@@ -451,6 +468,11 @@ impl Peering {
     }
 
     fn trim_introduced_peers(&mut self, now: Duration, actions: &mut Actions) {
+        let unsolicited = (self.connections.iter())
+            .filter(|(_, peer)| peer.awaits_introduction() && now >= peer.opened_at + CONNECT_TIMEOUT);
+        for id in Vec::from_iter(unsolicited.map(|(id, _)| id)) {
+            self.close_connection(now, id, "was not introduced to this node", actions);
+        }
         let introduced =
             self.iter_introduced(now).map(|(id, peer)| (peer.useful_sequence, peer.opened_at, id));
         let mut ranked = Vec::from_iter(introduced);
@@ -483,7 +505,7 @@ impl Peering {
             return limit;
         }
         let clients =
-            self.connections.iter().filter(|(_, peer)| peer.info.is_introduced && now < peer.client_until);
+            self.connections.iter().filter(|(_, peer)| peer.introducer.is_some() && now < peer.client_until);
         let free_count = limit.saturating_sub(clients.count() + MAX_OFFER_COUNT);
         free_count.clamp(IDLE_PEER_COUNT, OFFERING_PEER_COUNT).min(limit)
     }
@@ -492,7 +514,7 @@ impl Peering {
     fn iter_introduced(&self, now: Duration) -> impl Iterator<Item = (ConnectionId, &Connection)> {
         let protected_ids = self.connections.list_copy_peers();
         self.connections.iter().filter(move |(id, connection)| {
-            connection.info.is_introduced
+            connection.introducer.is_some()
                 && (self.demand.is_joiner || now >= connection.client_until)
                 && !protected_ids.contains(id)
         })

@@ -50,7 +50,7 @@ impl Peering {
     }
 
     pub(super) fn count_introduced_sockets(&self, now: Duration) -> usize {
-        self.connections.iter().filter(|(_, connection)| connection.info.is_introduced).count()
+        self.connections.iter().filter(|(_, connection)| connection.introducer.is_some()).count()
             + self.introductions.count_pending_attempts(now)
     }
 }

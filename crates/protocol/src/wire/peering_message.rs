@@ -56,6 +56,10 @@ pub const DROPLET_SAMPLES_CAPABILITY: u64 = 1 << 20;
 /// The bit of [`Hello::capabilities`] for a sender that keeps slices without fetching their bodies.
 pub const STORAGE_ROLE_FLAG: u64 = 1 << 21;
 
+/// The bit of [`Hello::capabilities`] for a connection that results from an introduction to the sender. The receiver's
+/// own introduction may arrive later.
+pub const INTRODUCED_PEER_FLAG: u64 = 1 << 24;
+
 /// The largest number of records in [`PeeringMessage::Records`].
 pub const MAX_RECORDS_PER_MESSAGE: usize = 512;
 

@@ -293,3 +293,45 @@ fn holder_introduction_needs_a_request_and_gives_one_attempt_for_each_subnet() {
     }
     assert!((2..=18).contains(&network.nodes[1].attempts.len()), "{}", network.nodes[1].attempts.len());
 }
+
+/// Returns a network whose last node has started a simultaneous open to the one before it, which has no introduction yet.
+fn start_early_open() -> Network {
+    let mut network = create_network(4, 2);
+    for node in &mut network.nodes[..4] {
+        node.rewrite = Some(Box::new(|message| {
+            if matches!(message, PeeringMessage::Introduction(_)) {
+                *message = PeeringMessage::Pong;
+            }
+        }));
+    }
+    network.run_for_s(70);
+    network.nodes[4].accepts_early_opens = true;
+    introduce_node(&mut network, 5, 4);
+    network.run_for_s(1);
+    network
+}
+
+fn introduce_node(network: &mut Network, receiver: usize, index: usize) {
+    let (key, address) = (network.nodes[index].peering.key, network.nodes[index].address);
+    let introduction = Introduction { key, address, is_dialable: false };
+    inject_message(network, receiver, |_| true, || PeeringMessage::Introduction(Box::new(introduction)));
+}
+
+#[test]
+fn open_that_precedes_its_introduction_proves_no_dialability() {
+    let mut network = start_early_open();
+    introduce_node(&mut network, 4, 5);
+    network.run_for_s(15);
+    assert_eq!(network.nodes[4].peering.get_status().is_dialable, Some(false));
+    assert_eq!((list_introduced(&network, 4).len(), network.nodes[4].attempts.len()), (1, 0));
+}
+
+#[test]
+fn false_claim_of_an_introduction_takes_no_introduced_slot_and_is_closed() {
+    let mut network = start_early_open();
+    assert_eq!(list_introduced(&network, 4).len(), 1);
+    assert_eq!(network.nodes[4].peering.count_introduced_sockets(network.time), 0);
+    assert_eq!(network.nodes[4].peering.count_missing_introduced_peers(network.time), 12);
+    network.run_for_s(10);
+    assert!(network.nodes[4].peers.values().all(|peer| peer.is_outbound));
+}

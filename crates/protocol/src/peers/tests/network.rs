@@ -26,6 +26,8 @@ pub(super) struct Node {
     /// Packets between different partitions are lost without notice.
     pub partition: usize,
     pub accepts_inbound: bool,
+    /// Whether the listener gets a simultaneous open that the node has not started too, as behind a full-cone NAT.
+    pub accepts_early_opens: bool,
     /// Changes each message that the node sends.
     pub rewrite: Option<Rewrite>,
     pub saved_book: Vec<u8>,
@@ -102,6 +104,7 @@ impl Network {
             peers: BTreeMap::new(),
             partition: 0,
             accepts_inbound: true,
+            accepts_early_opens: false,
             internal_address: None,
             rewrite: None,
             saved_book: Vec::new(),
@@ -220,6 +223,9 @@ impl Network {
                 Packet::Opens { id, remote: index, is_outbound: false }
             }
             OpenMethod::SimultaneousOpen { .. } if is_mutual => Packet::IntroducedOpens { id, remote: index },
+            OpenMethod::SimultaneousOpen { .. } if self.nodes[remote].accepts_early_opens => {
+                Packet::Opens { id, remote: index, is_outbound: false }
+            }
             _ => return,
         };
         self.endpoints.push([index, remote]);

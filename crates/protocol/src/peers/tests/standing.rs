@@ -151,3 +151,22 @@ fn lying_introducer_causes_no_more_attempts_than_by_ordinary_requests() {
     let attempt_count = flood_with_matches(10, Demand { are_peers_loaded: true, ..HOLDER });
     assert!((128..=128 + 60).contains(&attempt_count), "{attempt_count}");
 }
+
+#[test]
+fn full_joiner_admits_the_holders_that_it_has_requested() {
+    let mut network = create_holders(10, |_| HOLDER);
+    let address = create_address(network.nodes.len());
+    let joiner = network
+        .add_custom_node(address, vec![create_address(0)], &[], |config| config.max_inbound_count = 32);
+    for _ in 0..32 {
+        let client_address = create_address(network.nodes.len());
+        network.add_custom_node(client_address, vec![address], &[], |config| config.listen = None);
+    }
+    network.run_for_s(3);
+    network.nodes[joiner].peering.set_demand(JOINER);
+    network.run_for_s(4);
+    let holders = INTRODUCER_COUNT..joiner;
+    let peers = network.nodes[joiner].peers.values();
+    let holder_count = peers.filter(|peer| holders.contains(&(peer.slice as usize))).count();
+    assert!(holder_count >= 8, "{holder_count}");
+}
