@@ -9,7 +9,8 @@ pub enum DecodeEvent {
     Resolved {
         /// The new symbol.
         symbol: SymbolIndex,
-        /// The droplet that resolved it, thereby proven correct, or `None` for a combination of droplets.
+        /// The droplet that resolved it, thereby proven correct, or `None` for a combination of droplets
+        /// or for raw bodies.
         origin: Option<(DropletId, SourceId)>,
     },
     /// A payload is proven wrong, in its length or its contents.

@@ -171,6 +171,17 @@ impl EpochLayout {
         first_symbol..if extent.is_empty() { first_symbol } else { find_symbol(extent.end - 1) + 1 }
     }
 
+    /// Returns the heights of the non-empty bodies that `symbol` holds a piece of.
+    pub fn iter_symbol_heights(&self, symbol: SymbolIndex) -> impl Iterator<Item = u64> {
+        let blocks = self.body_offsets.list_blocks(self.get_extent(symbol));
+        blocks.map(|block| self.get_heights().start + block as u64)
+    }
+
+    /// Whether `symbol` holds a piece of some body, and `has_body` accepts the height of each such body.
+    pub fn is_symbol_filled(&self, symbol: SymbolIndex, has_body: impl Fn(u64) -> bool) -> bool {
+        !self.get_extent(symbol).is_empty() && self.iter_symbol_heights(symbol).all(has_body)
+    }
+
     /// Returns the length of the body at `height`.
     pub fn get_body_length(&self, height: u64) -> u64 {
         let extent = self.body_offsets.get_extent(self.get_block_index(height));

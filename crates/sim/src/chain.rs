@@ -1,6 +1,5 @@
 //! The true chain, with real headers and layouts and symbolic bodies.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
@@ -60,11 +59,9 @@ impl SymbolicEpoch {
 
     /// Returns the symbols that hold only bodies of `raw_heights`, and at least one.
     pub fn list_raw_symbols(&self, raw_heights: &RangeSet<u64>) -> Vec<SymbolIndex> {
-        let collect_symbols = |is_raw: bool| -> BTreeSet<SymbolIndex> {
-            let heights = self.summary.get_heights().filter(|height| raw_heights.contains(height) == is_raw);
-            heights.flat_map(|height| self.layout.get_symbol_range(height)).collect()
-        };
-        collect_symbols(true).difference(&collect_symbols(false)).copied().collect()
+        let is_filled =
+            |&symbol: &_| self.layout.is_symbol_filled(symbol, |height| raw_heights.contains(&height));
+        (0..self.layout.get_symbol_count()).filter(is_filled).collect()
     }
 
     pub fn create_verified_symbol(&self, index: SymbolIndex) -> VerifiedSymbol {

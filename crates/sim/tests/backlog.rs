@@ -44,14 +44,12 @@ fn followers_behind_routers_catch_up_on_a_long_backlog() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: backlog_of_whole_epochs")]
 fn followers_catch_up_on_a_backlog_of_whole_epochs() {
     let scenario_text =
         replace_values(&[("_s = 100", "_s = 200"), ("[ledger]", "[ledger]\nepoch_bytes = 4194304")]);
-    // Some seeds recover in time.
     for seed in 1..=4 {
         let lag = measure_median_lag(&scenario_text.replace("seed = 11", &format!("seed = {seed}")), 60.0);
-        assert!(lag <= 10.0, "known issue: backlog_of_whole_epochs: the median lag is {lag}");
+        assert!(lag <= 10.0, "seed {seed}: the median lag is {lag}");
     }
 }
 

@@ -103,14 +103,33 @@ impl EpochDecoder {
         Ok(Self { layout, decoder, slice, scratch, max_resident_count, proofs: DropletProofs::default() })
     }
 
-    /// Adds the symbols that the stored raw bodies fill.
-    pub(super) fn add_raw_symbols(&mut self, context: &Context, epoch: u64) -> Result<(), HostError> {
-        let mut builder = SymbolBuilder::new(self.layout.clone(), &context.pool.select_partition(epoch));
-        let raw_heights = context.store.get_raw_heights();
-        for height in self.layout.get_heights().filter(|height| raw_heights.contains(height)) {
-            builder.add_body(height, context.read_exclusive_body(height)?.as_ref(), |symbol| {
-                _ = self.decoder.add_symbol(symbol)
-            })?;
+    /// Adds the unknown symbols that the stored raw bodies fill. `events` are valid after a failure too.
+    pub(super) fn add_raw_symbols(
+        &mut self,
+        context: &Context,
+        epoch: u64,
+        events: &mut Vec<DecodeEvent>,
+    ) -> Result<(), HostError> {
+        let (layout, raw_heights) = (self.layout.clone(), context.store.get_raw_heights());
+        let mut builder = SymbolBuilder::new(layout.clone(), &context.pool.select_partition(epoch));
+        let mut next_height = 0;
+        for index in 0..layout.get_symbol_count() {
+            if self.get_symbol(index).is_some()
+                || !layout.is_symbol_filled(index, |height| raw_heights.contains(&height))
+            {
+                continue;
+            }
+            for height in layout.iter_symbol_heights(index).filter(move |&height| height >= next_height) {
+                builder.add_body(height, context.read_exclusive_body(height)?.as_ref(), |symbol| {
+                    if self.get_symbol(symbol.get_index()).is_none() {
+                        events.push(DecodeEvent::Resolved { symbol: symbol.get_index(), origin: None });
+                    }
+                    let symbol_events = self.decoder.add_symbol(symbol);
+                    // As in `add_droplet`.
+                    events.extend(symbol_events.into_iter().filter(|_| layout.check_headers().is_ok()));
+                })?;
+                next_height = height + 1;
+            }
         }
         self.check_scratch()
     }

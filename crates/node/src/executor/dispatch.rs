@@ -79,6 +79,15 @@ impl Executor {
                     Outcome::ProvenDecoded { epoch, droplet, source, result }
                 })
             }
+            Job::AddRawSymbols(epoch) => self.spawn_decoder_job(epoch, move |context, decoders| {
+                let mut events = Vec::new();
+                if let Some(decoder) = decoders.get_mut(&epoch) {
+                    // Droplets replace a body that is damaged, or was pruned meanwhile.
+                    _ = context.finish_job(decoder.add_raw_symbols(context, epoch, &mut events));
+                }
+                report_decoder_failure(context, decoders, epoch);
+                Outcome::RawSymbolsAdded { epoch, events }
+            }),
             Job::Solve { epoch, offers } => self.spawn_decoder_job(epoch, move |context, decoders| {
                 let result = decoders.get_mut(&epoch).map(|decoder| decoder.solve(&offers));
                 let result = result.unwrap_or_else(|| Ok(SolveResult::default()));
@@ -232,7 +241,7 @@ impl Executor {
     fn open_decoder(&self, epoch: u64, slice: Option<SliceId>, is_on_disk: bool) {
         self.spawn_decoder_job(epoch, move |context, decoders| {
             let result = EpochDecoder::open(context, epoch, slice, is_on_disk).and_then(|mut decoder| {
-                decoder.add_raw_symbols(context, epoch)?;
+                decoder.add_raw_symbols(context, epoch, &mut Vec::new())?;
                 Ok(decoders.entry(epoch).insert_entry(decoder).get().describe_state())
             });
             Outcome::DecoderOpened { epoch, result: context.finish_job(result) }

@@ -115,6 +115,38 @@ fn decoder_starts_with_the_symbols_of_raw_bodies() {
 }
 
 #[test]
+fn open_decoder_takes_the_symbols_of_bodies_that_are_stored_later() {
+    let chain = Chain::new();
+    let mut harness = Harness::with_headers(&chain);
+    let heights = chain.epochs[1].get_heights();
+    harness.run_job(Job::OpenDecoder { epoch: 1, slice: Some(9) });
+    let mut symbols = Vec::new();
+    // Most symbols at the ends of a body need a body of another round.
+    for remainder in [2, 0, 1] {
+        for height in heights.clone().filter(|height| height % 3 == remainder) {
+            harness.store_bodies(height..height + 1, chain.concatenate_bodies(height..height + 1)).unwrap();
+        }
+        let outcome = harness.run_job(Job::AddRawSymbols(1));
+        let Outcome::RawSymbolsAdded { events, .. } = outcome else { panic!("unexpected {outcome:?}") };
+        assert!(!events.is_empty());
+        symbols.extend(events.into_iter().map(|event| match event {
+            DecodeEvent::Resolved { symbol, origin: None } => symbol,
+            event => panic!("unexpected {event:?}"),
+        }));
+    }
+    symbols.sort_unstable();
+    let filled_count = symbols.len() as u16;
+    assert_eq!(symbols, Vec::from_iter(0..filled_count));
+    // The others are padding.
+    for (droplet, payload) in chain.encode_droplets(1, (filled_count..1024).map(DropletId::new_symbol)) {
+        assert!(payload.iter().all(|&byte| byte == 0));
+        harness.run_job(Job::Decode { epoch: 1, droplet, source: SOURCE, payload: payload.into() });
+    }
+    harness.store_slice(1, 9, BlockOrigin::Decoder(1)).unwrap();
+    chain.assert_slice(&harness.store, 1, 9);
+}
+
+#[test]
 fn missing_raw_bodies_are_restored_from_a_decoder() {
     let chain = Chain::new();
     let mut harness = Harness::with_headers(&chain);

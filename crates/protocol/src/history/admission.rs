@@ -88,7 +88,7 @@ impl Preemption {
     }
 }
 
-/// `store_epochs` are the epochs that the store needs, in order.
+/// `store_epochs` are the epochs that the store needs, in order. `raw_epochs` are fetched without a decoder.
 pub(crate) fn admit_epochs(
     node: &NodeState,
     fetcher: &Fetcher,
@@ -96,6 +96,7 @@ pub(crate) fn admit_epochs(
     rebuild: &Rebuild,
     slices: &SliceKeeper,
     store_epochs: impl Iterator<Item = u64>,
+    raw_epochs: &RangeSet<u64>,
     preemption: &Preemption,
 ) -> Admission {
     let local = &node.local;
@@ -155,6 +156,7 @@ pub(crate) fn admit_epochs(
         let needs_decoder =
             rebuild.has_fetch(epoch) || windows.iter().any(|window| window.next_epoch == epoch);
         if local.has_all_bodies(epoch)
+            || raw_epochs.contains(&epoch)
             || whole_epochs.contains(&epoch)
             || needs_decoder && decoder_count == MAX_OPEN_EPOCHS
         {
@@ -209,7 +211,8 @@ pub(crate) fn admit_epochs(
     let raw_heights = &local.get_inventory().raw_heights;
     let is_served = |window: &StreamWindow| {
         rebuild.is_complete(window.next_epoch)
-            || window.whole_epochs.contains(&window.next_epoch) && whole_epochs.contains(&window.next_epoch)
+            || window.whole_epochs.contains(&window.next_epoch)
+                && (whole_epochs.contains(&window.next_epoch) || raw_epochs.contains(&window.next_epoch))
     };
     let read_ranges = (windows.iter().filter(|window| !window.needs_rebuild && !is_served(window)))
         .filter_map(|window| window.chunk.clone().filter(|chunk| !raw_heights.contains(&chunk.start)))

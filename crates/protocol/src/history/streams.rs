@@ -24,6 +24,8 @@ use crate::wire::read_job::SymbolMap;
 pub(super) const CHUNK_BYTES: u64 = 4 << 20;
 /// A consumer that takes longer for one delivery, its failed attempts included, counts as slow until the end of that epoch.
 const SLOW_DELIVERY_TIME: Duration = Duration::from_secs(2);
+/// The output takes up to a whole epoch in one delivery, and has the time for that at this rate in addition.
+const MIN_OUTPUT_BYTES_PER_S: f64 = 10e6;
 /// A stream that needs at most one block, or one part in this many of an epoch's blocks, does not rebuild it.
 const PARTIAL_READ_DIVISOR: u64 = 3;
 /// It does rebuild it if a partial read finds that those blocks lie in over one part in this many of the symbols.
@@ -274,9 +276,12 @@ impl Streams {
     }
 
     pub(crate) fn mark_slow_consumers(&mut self, node: &NodeState) {
-        for stream in self.0.values_mut() {
-            if stream.is_blocked(node.get_time()) {
-                stream.slow_epoch = Some(node.local.find_epoch(stream.heights.start));
+        for (&id, stream) in &mut self.0 {
+            let epoch = node.local.find_epoch(stream.heights.start);
+            let summary = node.local.get_epoch(epoch).filter(|_| id == StreamId::OUTPUT);
+            let write_s = summary.map_or(0.0, |summary| summary.body_bytes as f64 / MIN_OUTPUT_BYTES_PER_S);
+            if stream.is_blocked(node.get_time().saturating_sub(Duration::from_secs_f64(write_s))) {
+                stream.slow_epoch = Some(epoch);
             }
         }
     }
@@ -294,6 +299,8 @@ impl Streams {
             && !node.local.get_inventory().raw_heights.contains(&next_height);
         if std::mem::replace(&mut stream.heights.start, next_height) != next_height {
             stream.fault_watch = FaultWatch::default();
+            // The output has taken all that was at hand, and may now wait for peers for much longer.
+            stream.slow_epoch.take_if(|_| id == StreamId::OUTPUT);
         }
         if let Err(error) = result
             && !was_pruned

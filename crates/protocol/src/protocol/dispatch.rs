@@ -413,6 +413,9 @@ impl Protocol {
                     self.rebuild.handle_proof(node, peering, fetcher, actions, epoch, source, result);
                 self.rebuild.handle_decoded(node, peering, fetcher, actions, epoch, source, &events);
             }
+            Outcome::RawSymbolsAdded { epoch, events } => {
+                self.rebuild.handle_raw_symbols(node, peering, fetcher, actions, epoch, &events)
+            }
             Outcome::Solved { epoch, result } => {
                 self.rebuild.handle_solved(node, peering, fetcher, actions, epoch, result)
             }

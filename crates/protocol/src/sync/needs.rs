@@ -15,7 +15,7 @@ use crate::history::availability::UNAVAILABLE_DELAY;
 use crate::history::reads::ReadNeeds;
 use crate::history::rebuild::{MAX_OPEN_EPOCHS, Rebuild};
 use crate::history::slices::SliceKeeper;
-use crate::history::streams::Streams;
+use crate::history::streams::{StreamWindow, Streams};
 use crate::peers::Peering;
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
@@ -110,15 +110,23 @@ impl Needs {
                 .filter(|&epoch| !streams.is_epoch_unscanned(&node.local, epoch));
         let checked_epoch = self.checked_epoch.filter(|&epoch| !node.local.has_all_bodies(epoch));
         let store_epochs = checked_epoch.into_iter().chain(store_epochs);
-        let Admission { whole_epochs, read_ranges, idle_epochs, disk_epoch, spare_bytes } =
-            admit_epochs(node, fetcher, streams, rebuild, slices, store_epochs, &self.preemption);
+        let Admission { whole_epochs, read_ranges, idle_epochs, disk_epoch, spare_bytes } = admit_epochs(
+            node,
+            fetcher,
+            streams,
+            rebuild,
+            slices,
+            store_epochs,
+            &self.window.epochs,
+            &self.preemption,
+        );
         (self.disk_epoch, self.reads.spare_bytes) = (disk_epoch, spare_bytes);
         self.idle_epochs = idle_epochs.into_iter().map(|epoch| epoch..epoch + 1).collect();
         (self.coded_epochs, self.raw_epochs, self.reads.ranges) = (Vec::new(), Vec::new(), read_ranges);
         self.reserve_blocked_epochs.clear();
         self.raw_epochs.extend(self.window.epochs.iter().cloned().flatten());
         let are_peers_loaded = !whole_epochs.is_empty() && fetcher.peers.are_loaded();
-        for epoch in whole_epochs.into_iter().filter(|epoch| !self.window.epochs.contains(epoch)) {
+        for epoch in whole_epochs {
             // Such bodies would be pruned on arrival, and fetched again.
             let local = &node.local;
             let is_prunable =
@@ -161,6 +169,7 @@ impl Needs {
             if is_raw_preferred
                 || has_disk_space
                     && self.needs_raw_fallback(node, fetcher, rebuild, epoch)
+                    && !(is_prunable && self.is_held_back_by_output(node, streams, rebuild, epoch))
                     && may_fetch_raw(node, peering, fetcher, epoch, &self.raw_epochs, is_queued)
             {
                 self.raw_epochs.push(epoch);
@@ -192,6 +201,27 @@ impl Needs {
         get_stall_time(epoch).is_some()
             && (!has_enough_droplets && is_offered_raw(node, fetcher, epoch)
                 || open_epochs.all(|&epoch| get_stall_time(epoch).is_some_and(|time| time >= min_stall_time)))
+    }
+
+    /// Whether a slow output would leave new raw bodies of `epoch` on disk. Peers that are about to prune it would supply
+    /// only a part, which no proof may remove. An output that has failed can try again only with its next block at hand.
+    fn is_held_back_by_output(
+        &self,
+        node: &NodeState,
+        streams: &Streams,
+        rebuild: &Rebuild,
+        epoch: u64,
+    ) -> bool {
+        let is_overdue =
+            rebuild.get_stall_time(node.get_time(), epoch).is_some_and(|time| time >= LOADED_STALL_TIME);
+        let is_held_back = |window: StreamWindow| {
+            window.is_output
+                && window.whole_epochs.contains(&epoch)
+                && !(is_overdue && window.next_epoch == epoch && window.chunk.is_some())
+        };
+        !node.local.get_raw_epochs().contains(&epoch)
+            && self.checked_epoch != Some(epoch)
+            && streams.iter_windows(&node.local).any(is_held_back)
     }
 
     /// An offer is only a claim. Peers that offer bodies and never send them must not keep droplets away.

@@ -1,4 +1,5 @@
-//! Which missing epochs a node fetches from the raw windows of its peers. See `journal/raw-window.md`.
+//! Which missing epochs a node fetches from the raw windows of its peers, or continues to fetch raw after their seal.
+//! See `journal/raw-window.md` and `journal/seal-during-join.md`.
 //!
 //! Any one peer has all of such an epoch, where a peel needs over a hundred slices.
 
@@ -7,11 +8,14 @@ use std::ops::Range;
 use rand::RngExt;
 use rangemap::RangeSet;
 
+use crate::fetch::Peer;
 use crate::history::rebuild::Rebuild;
 use crate::peers::Peering;
+use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
 use crate::state::holders::is_drawn;
 use crate::state::node::NodeState;
+use crate::wire::message::MAX_NEW_BLOCK_COUNT;
 use crate::witnesses::Votes;
 
 /// The part of an idle decode budget that holds requested and incomplete bodies, and its limit.
@@ -26,8 +30,8 @@ pub(crate) struct WindowFetch {
 }
 
 impl WindowFetch {
-    /// Selects the epochs that fit in this node's window, and that too many of its drawn peers offer for all of them
-    /// to be liars. The slices of `deferred_epochs` are being copied.
+    /// Selects the epochs that fit in this node's window or are partly raw, and that too many of its drawn peers offer
+    /// for all of them to be liars. The slices of `deferred_epochs` are being copied.
     pub(crate) fn select_epochs(
         &mut self,
         node: &NodeState,
@@ -38,28 +42,46 @@ impl WindowFetch {
     ) {
         let local = &node.local;
         let window_epochs = node.get_window_epochs();
-        let is_offered = |epoch| {
-            let heights = local.get_heights(epoch);
-            let holders = fetcher.peers.iter().filter(|(_, peer)| {
-                peer.has_slice(epoch) && !peer.has_storage_role && is_drawn(node, peering, peer)
-            });
-            let answers = holders.map(|(_, peer)| {
-                (peer.info.address.ip(), peer.announcement.raw_heights.gaps(&heights).next().is_none())
-            });
+        // `get_answer` returns `None` for a peer that abstains.
+        let is_offered = |epoch, get_answer: &dyn Fn(&Peer) -> Option<bool>| {
+            let voters = fetcher.peers.iter().filter(|(_, peer)| !peer.has_storage_role);
+            let answers = (voters.filter(|(_, peer)| is_drawn(node, peering, peer)))
+                .filter_map(|(_, peer)| Some((peer.info.address.ip(), get_answer(peer)?)));
             let votes = Votes::count_answers(node.config.max_holders_per_subnet, answers);
             // Each change discards work, so the two thresholds differ.
             if self.epochs.contains(&epoch) { votes.exceeds_liar_fraction() } else { votes.is_majority() }
         };
-        let missing_epochs = (local.get_missing_slices().into_iter())
-            .flat_map(|epochs| epochs.start.max(window_epochs.start)..epochs.end);
-        let epochs = missing_epochs.filter(|&epoch| {
+        let is_in_peer_windows = |&epoch: &u64| {
+            let heights = local.get_heights(epoch);
+            let has_bodies = |peer: &Peer| peer.announcement.raw_heights.gaps(&heights).next().is_none();
+            !rebuild.is_mostly_decoded(epoch)
+                && is_offered(epoch, &|peer| peer.has_slice(epoch).then(|| has_bodies(peer)))
+        };
+        // Just after the seal, peers have neither the newest bodies nor a slice.
+        let is_unsaved = |&epoch: &u64| {
+            let Range { start, end } = local.get_heights(epoch);
+            let old_heights = start..end.min(local.get_next_height().saturating_sub(MAX_NEW_BLOCK_COUNT));
+            let has_bodies = |peer: &Peer| peer.unsaved_heights.gaps(&old_heights).next().is_none();
+            !old_heights.is_empty()
+                && local.get_inventory().raw_heights.gaps(&old_heights).next().is_some()
+                && !rebuild.has_fetch(epoch)
+                && is_offered(epoch, &|peer| {
+                    (has_bodies(peer) || peer.has_slice(epoch)).then(|| has_bodies(peer))
+                })
+        };
+        let missing_epochs = RangeSet::from_iter(local.get_missing_slices());
+        let missing_window_epochs =
+            missing_epochs.iter().flat_map(|epochs| epochs.start.max(window_epochs.start)..epochs.end);
+        let partial_epochs = (local.iter_partial_raw_epochs())
+            .filter(|epoch| local.role == Role::Full && missing_epochs.contains(epoch));
+        let is_needed = |&epoch: &u64| {
             !local.has_all_bodies(epoch)
                 && !local.lacks_only_new_bodies(epoch)
                 && !deferred_epochs.contains(&epoch)
                 && !node.slice_backlog.contains(epoch)
-                && !rebuild.is_mostly_decoded(epoch)
-                && is_offered(epoch)
-        });
+        };
+        let epochs = (missing_window_epochs.filter(is_needed).filter(is_in_peer_windows))
+            .chain(partial_epochs.filter(is_needed).filter(is_unsaved));
         self.epochs = epochs.map(|epoch| epoch..epoch + 1).collect();
         self.first_height = self.epochs.first().zip(self.epochs.last()).map(|(first, last)| {
             let heights = local.get_heights(first.start).start..local.get_heights(last.end - 1).end;
@@ -86,7 +108,7 @@ impl WindowFetch {
         let idle_bytes = if !self.epochs.is_empty() && !is_decoding {
             node.config.decode_budget_bytes
         } else {
-            u64::from(node.local.lacks_old_unsealed_bodies()) * spare_bytes
+            u64::from(!self.epochs.is_empty() || node.local.lacks_old_unsealed_bodies()) * spare_bytes
         };
         (idle_bytes / DECODE_BUDGET_DIVISOR).min(MAX_BODY_BYTES)
     }

@@ -1,8 +1,8 @@
 //! Work that touches payloads or the disk, which an executor runs for the state machine.
 //!
 //! The jobs that name one epoch's decoder access it in the order given. [`Outcome::DecoderOpened`],
-//! [`Outcome::Decoded`] and [`Outcome::Solved`] keep that order. A delivery or a write of droplets continues on
-//! another thread with the symbols that it took, so its outcome may follow those of later jobs.
+//! [`Outcome::Decoded`], [`Outcome::RawSymbolsAdded`] and [`Outcome::Solved`] keep that order. A delivery or a write of
+//! droplets continues on another thread with the symbols that it took, so its outcome may follow those of later jobs.
 //!
 //! A job that changes the store reports [`Outcome::ChainChanged`] or [`Outcome::InventoryChanged`] before its
 //! own outcome. Those two also arrive unasked, when the ledger submits blocks or a read finds damage.
@@ -116,6 +116,9 @@ pub enum Job {
         /// The response.
         payload: Buffer,
     },
+    /// Give the open decoder of this epoch the symbols that the stored raw bodies fill now. Gives
+    /// [`Outcome::RawSymbolsAdded`].
+    AddRawSymbols(u64),
     /// Continue an open decoder past a stalled peel. Gives [`Outcome::Solved`].
     Solve {
         /// The epoch's index.
@@ -263,6 +266,8 @@ pub enum Outcome {
         source: ConnectionId,
         result: Result<Vec<DecodeEvent>, JobError>,
     },
+    /// Answers [`Job::AddRawSymbols`].
+    RawSymbolsAdded { epoch: u64, events: Vec<DecodeEvent> },
     /// Answers [`Job::Solve`]. It fails if the droplets that the solver needs would not fit in memory or on disk.
     Solved { epoch: u64, result: Result<SolveResult, LocalError> },
     /// Answers [`Job::CloseDecoder`], once its memory is free.

@@ -105,6 +105,20 @@ impl Executor {
                 });
                 Outcome::ProvenDecoded { epoch, droplet, source, result }
             }
+            Job::AddRawSymbols(epoch) => {
+                let (symbols, mut events) = (chain.get_epoch(epoch), Vec::new());
+                for index in symbols.list_raw_symbols(&context.store.inventory.raw_heights) {
+                    if let Some(decoder) = self.decoders.get_mut(&epoch).filter(|_| !is_failing)
+                        && decoder.get_symbol(index).is_none()
+                    {
+                        let droplet_events = decoder.add_symbol(symbols.create_verified_symbol(index));
+                        self.record_decode_events(context, epoch, &droplet_events);
+                        events.push(DecodeEvent::Resolved { symbol: index, origin: None });
+                        events.extend(droplet_events);
+                    }
+                }
+                Outcome::RawSymbolsAdded { epoch, events }
+            }
             Job::Solve { epoch, offers } => {
                 context.counters[Counter::SolveCount] += 1;
                 let result =

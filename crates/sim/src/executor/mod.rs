@@ -144,6 +144,7 @@ fn estimate_cost(chain: &Chain, job: &Job) -> (Worker, u64) {
         Job::Decode { payload, .. } | Job::DecodeProven { payload, .. } => {
             (Worker::Decode, payload.len() as u64 / DECODE_BYTES_PER_NS)
         }
+        Job::AddRawSymbols(_) => (Worker::Decode, MILLISECOND_NS),
         Job::Solve { .. } => (Worker::Decode, 10 * MILLISECOND_NS),
         Job::StoreSlice { origin: BlockOrigin::Decoder(_), .. }
         | Job::StoreRepairDroplets { .. }

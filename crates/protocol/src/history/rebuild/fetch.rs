@@ -14,6 +14,7 @@ use super::offers::{Claim, Offers};
 use super::plan::PeelPlan;
 use super::pool::Pool;
 use super::progress::{ProgressWatch, is_drawn_or_proven};
+use super::raw_symbols::RawSymbols;
 use super::select::{Selection, SymbolClaim};
 use crate::fetch::{Need, Priority, Requester};
 use crate::peers::Peering;
@@ -95,6 +96,7 @@ pub(super) struct EpochFetch {
     pub(super) plan: PeelPlan,
     pub(super) offers: Offers,
     pub(super) pool: Pool,
+    pub(super) raw_symbols: RawSymbols,
     /// The symbols that each other joiner claims to have verified.
     pub(super) symbol_offers: BTreeMap<ConnectionId, FixedBitSet>,
     /// The memory that the epoch may use.
@@ -134,6 +136,7 @@ impl EpochFetch {
             plan: PeelPlan::new(node.create_graph(&summary)),
             offers: Offers::default(),
             pool: Pool::default(),
+            raw_symbols: RawSymbols::new(node, summary.index),
             symbol_offers: BTreeMap::new(),
             allowance_bytes: 0,
             attempts: FxHashMap::default(),
@@ -357,10 +360,12 @@ impl EpochFetch {
         match *event {
             DecodeEvent::Resolved { symbol, origin } => {
                 self.plan.mark_verified(symbol);
-                self.progress_at = node.get_time();
-                let sender = origin.and_then(|(_, source)| fetcher.peers.get(ConnectionId(source)));
-                let known_count = usize::from(self.symbol_count) - self.plan.get_graph().get_unknown_count();
-                self.progress.record_symbol(sender, known_count);
+                if !self.raw_symbols.is_applying {
+                    self.progress_at = node.get_time();
+                    let sender = origin.and_then(|(_, source)| fetcher.peers.get(ConnectionId(source)));
+                    let unknown_count = self.plan.get_graph().get_unknown_count();
+                    self.progress.record_symbol(sender, usize::from(self.symbol_count) - unknown_count);
+                }
                 if let Some((droplet, source)) = origin {
                     self.credit_source(peering, fetcher, (ConnectionId(source), droplet), self.symbol_bytes);
                 }

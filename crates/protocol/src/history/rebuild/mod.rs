@@ -9,6 +9,7 @@ mod offers;
 mod plan;
 mod pool;
 mod progress;
+mod raw_symbols;
 mod schedule;
 mod select;
 mod sharing;

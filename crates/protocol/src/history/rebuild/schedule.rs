@@ -65,6 +65,7 @@ impl Rebuild {
         for epoch in &active_epochs {
             let fetch = self.fetches.get_mut(epoch).expect("active epochs are open");
             later_bytes -= fetch.count_requestable_bytes();
+            fetch.add_raw_symbols(node, actions);
             if is_tick {
                 missing_bytes += fetch.get_missing_bytes();
                 fetch.review_pool(node, fetcher, actions, self.holders.crowd.is_divided());

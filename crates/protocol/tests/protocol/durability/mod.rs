@@ -17,6 +17,7 @@ mod reached_peers;
 mod retention;
 mod rule;
 mod saved_height;
+mod seal;
 mod stale_samples;
 mod temporary_peers;
 mod visits;

@@ -584,6 +584,18 @@ impl Network {
                 };
                 Outcome::Decoded { epoch, droplet, source, events: vec![event] }
             }
+            Job::AddRawSymbols(epoch) => {
+                // Each body fills an equal part of the symbols.
+                let get_height = |symbol| {
+                    epoch * BLOCKS_PER_EPOCH + u64::from(symbol) * BLOCKS_PER_EPOCH / u64::from(SYMBOL_COUNT)
+                };
+                let known_symbols = self.known_symbols.get_mut(&epoch)?;
+                let symbols = (0..SYMBOL_COUNT).filter(|&symbol| {
+                    self.inventory.raw_heights.contains(&get_height(symbol)) && known_symbols.insert(symbol)
+                });
+                let events = symbols.map(|symbol| DecodeEvent::Resolved { symbol, origin: None }).collect();
+                Outcome::RawSymbolsAdded { epoch, events }
+            }
             Job::Solve { epoch, .. } => Outcome::Solved { epoch, result: Ok(SolveResult::default()) },
             Job::CloseDecoder(epoch) => Outcome::DecoderClosed(epoch),
             _ => return None,
