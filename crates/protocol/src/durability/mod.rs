@@ -4,6 +4,8 @@
 
 mod challenge;
 pub mod coverage;
+mod decoded;
+mod deferral;
 mod deliveries;
 mod drain;
 mod overlaps;

@@ -1,6 +1,7 @@
 //! Which unsaved epochs a joiner fetches raw, so that raw copies outlive the nodes that first had them.
 //!
-//! The bodies come from the peers that offer them, never from a decoder, so a false offer writes nothing.
+//! The bodies come from the peers that offer them, so a false offer writes nothing. A decoder only completes an epoch
+//! that is partly raw.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -74,6 +75,13 @@ impl Retention {
     /// Whether the node fetches `epoch` raw when it needs it for its slice or for a consumer.
     pub(crate) fn is_retained(&self, epoch: u64) -> bool {
         !self.is_sequential && (self.epochs.contains(&epoch) || self.unsaved_epochs.contains(&epoch))
+    }
+
+    /// Whether the node has evidence that the network has not saved `epoch`.
+    pub(crate) fn is_unsaved(&self, node: &NodeState, epoch: u64) -> bool {
+        [&self.unsaved_epochs, &self.awaited_epochs, &node.proofs.unsaved_epochs]
+            .iter()
+            .any(|epochs| epochs.contains(&epoch))
     }
 
     /// The wholly raw epochs that are neither marked nor presumed saved, or have lost their holders since.

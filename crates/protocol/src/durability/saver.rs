@@ -6,8 +6,11 @@ use std::time::Duration;
 
 use cistern_code::Buffer;
 use cistern_code::statement::Refutation;
+use rangemap::RangeSet;
 
 use super::challenge::{CHALLENGE_TIMEOUT, Challenge};
+use super::decoded::DecodedEpoch;
+use super::deferral::Deferral;
 use super::deliveries::Deliveries;
 use super::tour::HolderTour;
 use crate::fetch::{Peer, PendingRequest, Requester};
@@ -16,22 +19,21 @@ use crate::saved_rule::{Holder, SavedRule, Tally, Verdict};
 use crate::state::blame::blame_false_droplet;
 use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
-use crate::state::holders::{MAX_CHALLENGE_DURATION, VerifiedHolders, describe_record, record_holders};
+use crate::state::holders::{
+    MAX_CHALLENGE_DURATION, VerifiedHolders, are_holders_loaded, describe_record, has_too_few_claims,
+    record_holders,
+};
 use crate::state::node::NodeState;
 use crate::wire::event::Actions;
 use crate::wire::ids::ConnectionId;
 use crate::wire::job::{BlockOrigin, Job, LocalError};
-use crate::wire::message::{MAX_OUTSTANDING_REQUESTS, Request};
+use crate::wire::message::{MAX_NEW_BLOCK_COUNT, MAX_OUTSTANDING_REQUESTS, Request};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The samples that a holder queues at once.
 const MAX_CHALLENGE_COUNT: usize = MAX_OUTSTANDING_REQUESTS as usize;
 /// How long samples wait for those of slower holders. Each check reads the whole raw epoch.
 const SAMPLE_BATCH_DELAY: Duration = Duration::from_secs(2);
-/// A decoded epoch is stored raw if no further slice is claimed or verified for this long plus this many typical
-/// latencies of a droplet, unless the peers are loaded.
-const DECODED_STALL_TIMEOUT: Duration = Duration::from_secs(4);
-const DECODED_STALL_LATENCY_COUNT: f64 = 8.0;
 
 /// Describes [`ChallengeProgress::is_limited_by_subnet_cap`] to an operator.
 pub const SUBNET_CAP_CAUSE: &str = "peers claim enough slices, but in too few subnets; raise \
@@ -51,16 +53,6 @@ pub struct ChallengeProgress {
     pub is_limited_by_subnet_cap: bool,
 }
 
-/// A partly raw or imported epoch that is checked against its complete decoder.
-#[derive(Clone, Copy, Debug)]
-struct DecodedEpoch {
-    epoch: u64,
-    started_at: Duration,
-    /// The most claimed plus verified slices so far.
-    evidence_count: u32,
-    progress_at: Duration,
-}
-
 #[derive(Debug, Default)]
 pub(crate) struct Saver {
     challenges: BTreeMap<u64, Challenge>,
@@ -69,8 +61,9 @@ pub(crate) struct Saver {
     running_epochs: BTreeSet<u64>,
     /// The epoch and the start of the one job that encodes and hashes whole slices. No challenge expires meanwhile.
     hashing_job: Option<(u64, Duration)>,
-    /// Exists while an epoch needs a proof.
+    /// Exists while an epoch needs a proof, unless that is deferred.
     tour: Option<HolderTour>,
+    deferral: Option<Deferral>,
     /// Epochs take turns, so that those that cannot be saved do not hold back the others.
     next_epoch: u64,
     poll_at: Duration,
@@ -79,7 +72,7 @@ pub(crate) struct Saver {
     archived_epochs: Option<BTreeSet<u64>>,
     /// The first of the last call of [`Self::set_archived_epochs`].
     first_archived_epoch: u64,
-    decoded_epoch: Option<DecodedEpoch>,
+    decoded_epochs: BTreeMap<u64, DecodedEpoch>,
     /// Whether only `max_holders_per_subnet` prevented the last challenge, after the search for holders.
     pub(crate) is_limited_by_subnet_cap: bool,
 }
@@ -108,9 +101,21 @@ impl Saver {
         self.challenges.values_mut().for_each(|challenge| challenge.discard_stale_samples(peer));
     }
 
-    /// Whether an epoch needs a proof, so that [`Self::poll`] has work.
+    /// Whether a proof is being sought, so that [`Self::poll`] has work.
     pub(crate) fn is_active(&self) -> bool {
         self.tour.is_some()
+    }
+
+    fn is_deferred(&self) -> bool {
+        self.deferral.is_some() && self.tour.is_none()
+    }
+
+    /// The decoded epochs whose proof may take minutes. They need no peers of their own, and yield their memory.
+    pub(crate) fn list_waiting_epochs(&self, now: Duration) -> RangeSet<u64> {
+        let epochs = self.decoded_epochs.iter();
+        let waiting = epochs
+            .filter(|(_, decoded)| decoded.is_partial && (self.is_deferred() || decoded.is_overdue(now)));
+        waiting.map(|(&epoch, _)| epoch..epoch + 1).collect()
     }
 
     pub(crate) fn get_progress(
@@ -119,7 +124,7 @@ impl Saver {
         peering: &Peering,
         fetcher: &Fetcher,
     ) -> ChallengeProgress {
-        let epoch = self.get_archived_epoch().or_else(|| iter_unproven_epochs(node, fetcher).next());
+        let epoch = self.get_archived_epoch().or_else(|| iter_unproven_epochs(node, peering, fetcher).next());
         let tally = epoch.map(|epoch| self.count_holders(node, peering, fetcher, epoch)).unwrap_or_default();
         ChallengeProgress {
             claimed_slice_count: tally.claimed_count,
@@ -148,58 +153,89 @@ impl Saver {
     }
 
     /// The first epochs, in their turn, that need a proof now and have no challenge.
-    fn list_due_epochs(&self, node: &NodeState, fetcher: &Fetcher) -> Vec<u64> {
+    fn list_due_epochs(&self, node: &NodeState, peering: &Peering, fetcher: &Fetcher) -> Vec<u64> {
         let list_epochs = || -> Box<dyn Iterator<Item = u64>> {
             match &self.archived_epochs {
                 Some(epochs) => Box::new(epochs.iter().copied()),
-                None => Box::new(iter_unproven_epochs(node, fetcher)),
+                None => Box::new(iter_unproven_epochs(node, peering, fetcher)),
             }
         };
-        let epochs = (self.decoded_epoch.map(|decoded| decoded.epoch).into_iter())
+        let epochs = (self.decoded_epochs.keys().copied())
             .chain(list_epochs().filter(|&epoch| epoch >= self.next_epoch))
             .chain(list_epochs().take_while(|&epoch| epoch < self.next_epoch));
         epochs.filter(|epoch| !self.challenges.contains_key(epoch)).take(MAX_CHALLENGE_COUNT).collect()
     }
 
-    /// Challenges the holders of `decoded_epoch` while its decoder is open, so that a saved one never reaches the
-    /// disk. Returns the epoch if it must be stored raw, since no proof is in sight, or may be, within the window.
-    pub(crate) fn review_decoded_epoch(
+    /// Whether the proof of `epoch` may wait without a further byte on the disk, or a further download.
+    fn can_defer(&self, node: &NodeState, peering: &Peering, fetcher: &Fetcher, epoch: u64) -> bool {
+        let (local, config) = (&node.local, &node.config);
+        let is_catching_up = !local.get_missing_slices().is_empty()
+            || local.get_first_missing_height() + MAX_NEW_BLOCK_COUNT < local.get_next_height();
+        let can_keep = match self.decoded_epochs.get(&epoch) {
+            // A node whose finished rebuild has connected enough holders would have to dial them all again.
+            Some(decoded) => {
+                decoded.is_partial
+                    && 2 * config.coding.epoch_bytes <= config.decode_budget_bytes
+                    && (is_catching_up
+                        || has_too_few_claims(node, peering, fetcher, epoch, config.max_holders_per_subnet))
+            }
+            None => epoch + 1 == local.get_epoch_count(),
+        };
+        can_keep
+            && self.archived_epochs.is_none()
+            && !peering.is_leaving()
+            && local.get_inventory().spare_epoch_count != Some(0)
+    }
+
+    /// Challenges the holders of `epochs` while their decoders are open. Returns one that must be stored raw, since it
+    /// `is_unsaved` or its holders have failed the challenge, or that may be, within the window.
+    pub(crate) fn review_decoded_epochs(
         &mut self,
         node: &NodeState,
         peering: &Peering,
         fetcher: &Fetcher,
-        decoded_epoch: Option<u64>,
+        mut epochs: Vec<u64>,
+        is_unsaved: impl Fn(u64) -> bool,
     ) -> Option<u64> {
-        let now = node.get_time();
-        let epoch = decoded_epoch.filter(|epoch| !node.get_window_epochs().contains(epoch));
-        if let Some(closed) = self.decoded_epoch.take_if(|decoded| Some(decoded.epoch) != epoch)
-            && !node.local.has_all_bodies(closed.epoch)
-        {
-            self.challenges.remove(&closed.epoch);
-        }
-        let Some(epoch) = epoch else { return decoded_epoch };
-        let tally = if now >= self.poll_at {
-            self.count_holders(node, peering, fetcher, epoch)
-        } else {
-            Tally::default()
+        let (now, local) = (node.get_time(), &node.local);
+        let is_partial = |epoch| local.get_raw_epochs().contains(&epoch);
+        let is_due = |epoch: &mut u64| {
+            node.get_window_epochs().contains(epoch) || is_partial(*epoch) && is_unsaved(*epoch)
         };
-        let decoded = (self.decoded_epoch).get_or_insert(DecodedEpoch {
-            epoch,
-            started_at: now,
-            progress_at: now,
-            evidence_count: 0,
-        });
-        if tally.claimed_count + tally.verified_count > decoded.evidence_count {
-            (decoded.evidence_count, decoded.progress_at) = (tally.claimed_count + tally.verified_count, now);
+        let mut stored_epoch = epochs.extract_if(.., is_due).min();
+        for (epoch, _) in self.decoded_epochs.extract_if(.., |epoch, _| !epochs.contains(epoch)) {
+            if !local.has_all_bodies(epoch) {
+                self.challenges.remove(&epoch);
+            }
         }
-        let coding = &node.config.coding;
-        let latency_s =
-            fetcher.peers.typical.get_latency_s(coding.epoch_bytes / u64::from(coding.symbol_count));
-        let stall_timeout =
-            DECODED_STALL_TIMEOUT + Duration::from_secs_f64(DECODED_STALL_LATENCY_COUNT * latency_s);
-        let is_stalled = now > decoded.progress_at + stall_timeout && !self.running_epochs.contains(&epoch);
-        (is_stalled && !fetcher.peers.are_loaded() || now > decoded.started_at + CHALLENGE_TIMEOUT)
-            .then_some(epoch)
+        for epoch in epochs {
+            let is_new = !self.decoded_epochs.contains_key(&epoch);
+            let mut decoded =
+                *self.decoded_epochs.entry(epoch).or_insert(DecodedEpoch::new(now, is_partial(epoch)));
+            if is_new || self.is_deferred() {
+                decoded.record_deferral(now);
+            } else if now >= self.poll_at {
+                decoded.record_tally(now, self.count_holders(node, peering, fetcher, epoch));
+                let has_failed = !self.running_epochs.contains(&epoch)
+                    && decoded.is_stalled(node, fetcher, are_holders_loaded(node, peering, fetcher));
+                let must_store = match decoded.is_partial {
+                    true => has_failed && !self.awaits_holders(node, peering, fetcher, epoch),
+                    false => has_failed || decoded.is_overdue(now),
+                };
+                stored_epoch = stored_epoch.or(must_store.then_some(epoch));
+            }
+            self.decoded_epochs.insert(epoch, decoded);
+        }
+        stored_epoch
+    }
+
+    /// Whether load keeps holders from being asked, and those that this node has reached may save `epoch`.
+    fn awaits_holders(&self, node: &NodeState, peering: &Peering, fetcher: &Fetcher, epoch: u64) -> bool {
+        self.tour.as_ref().is_some_and(|tour| {
+            (peering.iter_refusing_addresses(node.now).next().is_some()
+                || are_holders_loaded(node, peering, fetcher))
+                && tour.may_have_enough_holders(node, peering, fetcher, epoch)
+        })
     }
 
     pub(crate) fn handle_response(
@@ -372,9 +408,16 @@ impl Saver {
         self.poll_at = now + POLL_INTERVAL;
         self.end_challenges(node, peering, fetcher);
         self.deliveries.retain_epochs(&self.challenges);
-        let due_epochs = self.list_due_epochs(node, fetcher);
+        let due_epochs = self.list_due_epochs(node, peering, fetcher);
         if due_epochs.is_empty() && self.challenges.is_empty() {
-            (self.is_limited_by_subnet_cap, self.tour) = (false, None);
+            (self.is_limited_by_subnet_cap, self.tour, self.deferral) = (false, None, None);
+            return true;
+        }
+        if self.tour.is_none()
+            && due_epochs.iter().all(|&epoch| self.can_defer(node, peering, fetcher, epoch))
+            && (self.deferral.get_or_insert(Deferral::new(now)))
+                .review_load(now, are_holders_loaded(node, peering, fetcher))
+        {
             return true;
         }
         let mut tour = self.tour.take().unwrap_or_else(|| HolderTour::new(now, peering));
@@ -399,9 +442,7 @@ impl Saver {
         self.deliveries.request_droplets(node, fetcher, actions, incomplete_challenges);
         // Hashing costs several passes over the epoch, so a node defers it until it can give a proof. A check of an
         // archive reports how many slices have passed, and a decoder stays open only while that number grows.
-        let is_urgent = |epoch| {
-            self.archived_epochs.is_some() || self.decoded_epoch.is_some_and(|decoded| decoded.epoch == epoch)
-        };
+        let is_urgent = |epoch| self.archived_epochs.is_some() || self.decoded_epochs.contains_key(&epoch);
         let hashable_epochs = (self.challenges.iter())
             .filter(|&(epoch, challenge)| {
                 self.hashing_job.is_none()
@@ -419,13 +460,18 @@ impl Saver {
         let is_waiting = fetcher.requests.iter_claims(Requester::Saving).next().is_some();
         let is_advancing =
             tour.is_advancing || !is_complete && !self.deliveries.awaited_connections.is_empty();
+        // A holder without a free slot is dialed again, and the samples of the others must last until then.
+        let awaits_slots = !is_complete
+            && peering.iter_refusing_addresses(node.now).next().is_some()
+            && (self.challenges.keys().next())
+                .is_some_and(|&epoch| tour.may_have_enough_holders(node, peering, fetcher, epoch));
         for (&epoch, challenge) in &mut self.challenges {
-            challenge.extend_timeout(if is_advancing {
+            challenge.extend_timeout(if is_advancing || awaits_slots {
                 elapsed.min(4 * POLL_INTERVAL)
             } else {
                 Duration::ZERO
             });
-            let is_decoded = self.decoded_epoch.is_some_and(|decoded| decoded.epoch == epoch);
+            let is_decoded = self.decoded_epochs.contains_key(&epoch);
             let is_batch_due = (is_decoded || !is_advancing)
                 && (!is_waiting || now >= challenge.checked_at + SAMPLE_BATCH_DELAY);
             let is_overdue = now >= challenge.checked_at + CHALLENGE_TIMEOUT / 3;
@@ -513,14 +559,18 @@ impl Saver {
 
 /// The raw epochs whose slice is stored, and that need a proof now.
 ///
-/// A window is proven and pruned once it is full. While the peers are loaded, that waits until the next seal overfills it.
-fn iter_unproven_epochs(node: &NodeState, fetcher: &Fetcher) -> impl Iterator<Item = u64> {
+/// A window is proven and pruned once it is full. While the holders are loaded, that waits until the next seal overfills it.
+fn iter_unproven_epochs<'a>(
+    node: &'a NodeState,
+    peering: &Peering,
+    fetcher: &Fetcher,
+) -> impl Iterator<Item = u64> + use<'a> {
     let (local, presumed_epochs) = (&node.local, node.get_presumed_saved_epochs());
     let window_start = node.get_window_epochs().start;
     let is_due = local.get_complete_raw_epochs().first().is_some_and(|epochs| {
         presumed_epochs.is_empty()
             || epochs.start < window_start
-            || epochs.start == window_start && !fetcher.peers.are_loaded()
+            || epochs.start == window_start && !are_holders_loaded(node, peering, fetcher)
     });
     // No deletion follows the proof of these, so one is enough.
     let is_settled = move |epoch| {

@@ -8,7 +8,9 @@ use super::challenge::CHALLENGE_TIMEOUT;
 use crate::peers::{Peering, TourProgress};
 use crate::saved_rule::{Holder, Response, Verdict};
 use crate::state::fetcher::Fetcher;
-use crate::state::holders::{MAX_CHALLENGE_DURATION, VerifiedHolders, describe_claim, list_holders_with};
+use crate::state::holders::{
+    MAX_CHALLENGE_DURATION, VerifiedHolders, describe_claim, describe_record, list_holders_with,
+};
 use crate::state::node::NodeState;
 use crate::wire::ids::PeerKey;
 
@@ -66,9 +68,23 @@ impl HolderTour {
     }
 
     fn has_enough_claims(&self, node: &NodeState, peering: &Peering, fetcher: &Fetcher, epoch: u64) -> bool {
-        let holders = self.list_holders(node, peering, fetcher, epoch, &VerifiedHolders::new());
-        node.config.get_saved_rule().count_holders(&holders).get_verdict(&node.config.coding)
-            != Verdict::NotSaved
+        may_save_epoch(node, &self.list_holders(node, peering, fetcher, epoch, &VerifiedHolders::new()))
+    }
+
+    /// Whether the claims would suffice for `epoch` if every peer that a dial has reached were a holder.
+    pub(super) fn may_have_enough_holders(
+        &self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
+        epoch: u64,
+    ) -> bool {
+        let mut holders = self.list_holders(node, peering, fetcher, epoch, &VerifiedHolders::new());
+        let peers = peering
+            .iter_reached_peers(node.now, epoch)
+            .filter(|peer| !self.has_claim(peer.record.key, epoch));
+        holders.extend(peers.map(|peer| describe_record(peer.record)));
+        may_save_epoch(node, &holders)
     }
 
     pub(super) fn has_claim(&self, key: PeerKey, epoch: u64) -> bool {
@@ -108,4 +124,8 @@ impl HolderTour {
             }
         }
     }
+}
+
+fn may_save_epoch(node: &NodeState, holders: &[Holder]) -> bool {
+    node.config.get_saved_rule().count_holders(holders).get_verdict(&node.config.coding) != Verdict::NotSaved
 }

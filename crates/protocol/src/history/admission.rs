@@ -31,6 +31,8 @@ enum Claim {
     NextAfterFailedRead(Duration),
     NextOfStore,
     NextOfStream,
+    /// It is partly raw and complete, and its proof may take minutes. Closing it costs a second download.
+    AwaitingProof,
     /// This many epochs ahead of a consumer.
     StreamLookahead(u64),
     StoreLookahead,
@@ -62,6 +64,8 @@ pub(crate) struct Admission {
 pub(crate) struct Preemption {
     /// The unavailable epochs, which neither the store nor the output may claim now.
     pub(crate) postponed_epochs: RangeSet<u64>,
+    /// The complete, partly raw epochs that are not pinned, since their proofs may take minutes.
+    pub(crate) waiting_epochs: RangeSet<u64>,
     /// Whether an audit or a repair runs, which needs the memory of up to one epoch.
     pub(crate) is_coverage_running: bool,
     /// The first epoch whose slice must be rebuilt, and since when. A read that fails later waits for it.
@@ -117,11 +121,15 @@ pub(crate) fn admit_epochs(
         (if is_next { Claim::NextOfStore } else { Claim::StoreLookahead }, epoch)
     });
     let pinned_epochs = slices.iter_pinned_epochs(node).filter(|&epoch| rebuild.is_complete(epoch));
-    let partial_epoch = rebuild
-        .find_unproven_partial_epoch(node)
-        .filter(|_| fetcher.get_local_error(node.get_time()).is_none());
+    let partial_claims = rebuild
+        .iter_unproven_partial_epochs(node)
+        .filter(|_| fetcher.get_local_error(node.get_time()).is_none())
+        .map(|epoch| match preemption.waiting_epochs.contains(&epoch) {
+            true => (Claim::AwaitingProof, epoch),
+            false => (Claim::Pinned, epoch),
+        });
     let mut claims: Vec<(Claim, u64)> =
-        (pinned_epochs.chain(partial_epoch).map(|epoch| (Claim::Pinned, epoch)))
+        (pinned_epochs.map(|epoch| (Claim::Pinned, epoch)).chain(partial_claims))
             .chain(windows.iter().flat_map(|window| list_claims(window, rebuild)))
             .chain(store_claims)
             .collect();
@@ -168,6 +176,7 @@ pub(crate) fn admit_epochs(
             // A consumer would wait forever in part of the memory that its epoch needs.
             Claim::NextAfterFailedRead(_)
             | Claim::NextOfStream
+            | Claim::AwaitingProof
             | Claim::NextOfWaitingConsumer { .. }
             | Claim::OfSlowConsumer(0) => epoch_bytes,
             // Its write has failed. It stays for the retry only if the consumers leave room for all of it.

@@ -38,9 +38,8 @@ impl Peering {
         let Some(connection) = self.connections.get_mut(id) else { return Ok(()) };
         match message {
             PeeringMessage::Goodbye(reason) => {
-                if reason == REFUSAL_REASON
-                    && self.connections.get(id).is_some_and(|peer| peer.info.is_outbound)
-                {
+                if reason == REFUSAL_REASON && connection.info.is_outbound {
+                    self.refusals.record_refusal(now, connection.info.address);
                     self.dialer.note_refusal(now);
                 }
                 self.remove_connection(

@@ -21,6 +21,7 @@ mod leaving;
 mod listing;
 mod maintenance;
 mod reachability;
+mod refusals;
 mod scopes;
 mod search;
 mod seeds;
@@ -137,6 +138,7 @@ pub(crate) struct Peering {
     introductions: Introductions,
     reachability: Reachability,
     maintenance: Maintenance,
+    refusals: refusals::Refusals,
     tour: visits::Tour,
     witness_draw: witness_draw::WitnessDraw,
     /// A moving average over outbound handshakes.
@@ -186,6 +188,7 @@ impl Peering {
             introductions: Introductions::new(now.monotonic),
             reachability: Reachability::new(&config),
             maintenance: Maintenance::new(now.monotonic),
+            refusals: refusals::Refusals::default(),
             tour: visits::Tour::default(),
             witness_draw: witness_draw::WitnessDraw::new(now.monotonic),
             typical_rtt: None,

@@ -8,6 +8,7 @@ use cistern_code::{DropletId, SLICE_DROPLET_COUNT};
 use super::fetcher::Fetcher;
 use super::local::LocalChain;
 use super::node::NodeState;
+use crate::address::Subnet;
 use crate::fetch::Peer;
 use crate::peers::Peering;
 use crate::peers::ReachedPeer;
@@ -15,7 +16,7 @@ use crate::saved_rule::{Holder, Response, SavedRule, Verdict};
 use crate::wire::event::Actions;
 use crate::wire::ids::{ConnectionId, PeerKey};
 use crate::wire::job::Job;
-use crate::wire::message::Announcement;
+use crate::wire::message::{Announcement, Load};
 use crate::wire::record::PeerRecord;
 
 /// A holder counts toward a proof for at most this long after its visit.
@@ -33,6 +34,16 @@ pub(crate) fn is_drawn(node: &NodeState, peering: &Peering, peer: &Peer) -> bool
     peer.info.is_outbound || peering.get_draw_time(node.get_time(), peer.info.key).is_some()
 }
 
+/// Whether more of the dialed subnets than can be liars have no free uplink or inbound slot. Other joiners do not count.
+pub(crate) fn are_holders_loaded(node: &NodeState, peering: &Peering, fetcher: &Fetcher) -> bool {
+    let addresses = peering.iter_refusing_addresses(node.now);
+    let mut loads = BTreeMap::from_iter(addresses.map(|address| (Subnet::from_ip(address.ip()), true)));
+    for (_, peer) in fetcher.peers.iter().filter(|(_, peer)| peer.info.is_outbound && !peer.is_syncing()) {
+        *loads.entry(peer.info.subnet).or_default() |= peer.announcement.load == Load::Serving;
+    }
+    3 * loads.values().filter(|&&is_loaded| is_loaded).count() > loads.len()
+}
+
 /// The holder that `peer` claims to be.
 pub(crate) fn describe_claim(peering: &Peering, peer: &Peer) -> Holder {
     let is_responsive = is_dialable(peering, peer) && !peer.is_suspect();
@@ -45,7 +56,8 @@ pub(crate) fn describe_record(record: &PeerRecord) -> Holder {
     Holder { slice: record.slice, ip: record.address.ip(), response: Response::Unresponsive }
 }
 
-/// The peers whose announcement a saturated link kept from an audit. They count against the alarm for every epoch.
+/// The peers whose announcement a saturated link or their full inbound slots kept from an audit. They
+/// count against the alarm for every epoch.
 #[derive(Debug, Default)]
 pub(crate) struct CongestedHolders {
     /// The dialable peers that were connected during the audit, with `None` for those that have announced.
@@ -68,7 +80,7 @@ impl CongestedHolders {
     }
 
     pub(crate) fn list_holders(&self, node: &NodeState, peering: &Peering) -> Vec<Holder> {
-        let records = peering.iter_congested_records(node.now);
+        let records = peering.iter_congested_records(node.now).chain(peering.iter_refusing_records(node.now));
         let mut holders =
             BTreeMap::from_iter(records.map(|record| (record.key, Some(describe_record(record)))));
         holders.extend(&self.peers);

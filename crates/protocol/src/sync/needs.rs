@@ -18,6 +18,7 @@ use crate::history::slices::SliceKeeper;
 use crate::history::streams::{StreamWindow, Streams};
 use crate::peers::Peering;
 use crate::state::fetcher::Fetcher;
+use crate::state::holders::are_holders_loaded;
 use crate::state::node::NodeState;
 use crate::wire::message::MAX_BODY_BATCH_BYTES;
 
@@ -125,7 +126,8 @@ impl Needs {
         (self.coded_epochs, self.raw_epochs, self.reads.ranges) = (Vec::new(), Vec::new(), read_ranges);
         self.reserve_blocked_epochs.clear();
         self.raw_epochs.extend(self.window.epochs.iter().cloned().flatten());
-        let are_peers_loaded = !whole_epochs.is_empty() && fetcher.peers.are_loaded();
+        let are_peers_loaded = !whole_epochs.is_empty()
+            && (fetcher.peers.are_loaded() || are_holders_loaded(node, peering, fetcher));
         for epoch in whole_epochs {
             // Such bodies would be pruned on arrival, and fetched again.
             let local = &node.local;

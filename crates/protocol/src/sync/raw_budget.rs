@@ -14,6 +14,7 @@ use crate::state::holders::{
     describe_claim, describe_record, has_too_few_claims, is_drawn, iter_reached_holders,
 };
 use crate::state::node::NodeState;
+use crate::wire::message::MAX_NEW_BLOCK_COUNT;
 
 /// A node that holds this many sealed epochs raw fetches no further one that the network may have saved.
 pub const MAX_RETAINED_EPOCH_COUNT: usize = 8;
@@ -193,7 +194,12 @@ fn has_raw_majority(
         let peers = fetcher.peers.iter().filter(|(_, peer)| is_witness(peer) && is_counted(peer));
         BTreeSet::from_iter(peers.map(|(_, peer)| peer.info.subnet)).len()
     };
-    let is_raw = |peer: &Peer| peer.unsaved_heights.overlaps(&heights);
+    // The old tail of a returning node is no sign that the epoch is unsaved. The newest bodies are still being relayed.
+    let relayed_start = node.local.get_next_height().saturating_sub(MAX_NEW_BLOCK_COUNT);
+    let old_heights = heights.start..relayed_start.clamp(heights.start, heights.end);
+    let is_raw = |peer: &Peer| {
+        peer.unsaved_heights.overlaps(&heights) && peer.unsaved_heights.gaps(&old_heights).next().is_none()
+    };
     count_subnets(&|_| true) > 1
         && 2 * count_subnets(&is_raw) > count_subnets(&|peer| is_raw(peer) || is_holder(peer))
 }

@@ -76,10 +76,10 @@ impl Rebuild {
         self.fetches.keys().copied()
     }
 
-    /// The first epoch that is complete here, partly raw, and not proven saved.
-    pub(crate) fn find_unproven_partial_epoch(&self, node: &NodeState) -> Option<u64> {
+    /// The epochs that are complete here, partly raw, and not proven saved.
+    pub(crate) fn iter_unproven_partial_epochs(&self, node: &NodeState) -> impl Iterator<Item = u64> {
         (node.local.iter_partial_raw_epochs())
-            .find(|&epoch| self.is_complete(epoch) && node.get_proof(epoch).is_none())
+            .filter(|&epoch| self.is_complete(epoch) && node.get_proof(epoch).is_none())
             .filter(|_| node.local.role != Role::Reader)
     }
 

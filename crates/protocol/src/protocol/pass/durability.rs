@@ -11,8 +11,10 @@ impl Protocol {
         let lost_epoch = self.drain.as_ref().and_then(|drain| drain.find_lost_epoch(node));
         let restored_epoch = (lost_epoch.or(self.coverage.imports.epoch))
             .filter(|&epoch| self.rebuild.is_complete(epoch) && !node.local.has_all_bodies(epoch));
-        let decoded_epoch = self.rebuild.find_unproven_partial_epoch(node).or(restored_epoch);
-        let partial_epoch = self.saver.review_decoded_epoch(node, peering, fetcher, decoded_epoch);
+        let mut epochs = Vec::from_iter(self.rebuild.iter_unproven_partial_epochs(node));
+        epochs.extend(restored_epoch.filter(|epoch| !epochs.contains(epoch)));
+        let is_unsaved = |epoch| self.retention.is_unsaved(node, epoch);
+        let partial_epoch = self.saver.review_decoded_epochs(node, peering, fetcher, epochs, is_unsaved);
         self.pruner.poll(node, actions, &self.rebuild, &self.streams, partial_epoch);
     }
 

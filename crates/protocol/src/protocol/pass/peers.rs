@@ -24,16 +24,18 @@ impl Protocol {
 
     fn get_peer_need(&self) -> PeerNeed {
         let Self { node, fetcher, .. } = self;
+        // The tour of their challenge finds the holders of these.
+        let is_fetched = |epoch: &u64| !self.needs.preemption.waiting_epochs.contains(epoch);
         // Part of a raw epoch stays on disk until enough holders are connected to replace it by droplets.
         let find_partial_epoch = || {
             let local = &node.local;
-            local.iter_partial_raw_epochs().find(|&epoch| local.has_slice(epoch))
+            local.iter_partial_raw_epochs().filter(is_fetched).find(|&epoch| local.has_slice(epoch))
         };
         // An audit takes the holders that it could not dial for lost, so it shares only a search that reaches enough of them.
         let has_sockets_for_audit =
             node.config.peering.max_outbound_count >= get_checked_holder_count(&node.config.coding);
         let raw_epoch = self.needs.raw_epochs.iter().find(|&&epoch| !node.local.lacks_only_new_bodies(epoch));
-        if let Some(&epoch) = self.needs.coded_epochs.first().or(raw_epoch) {
+        if let Some(&epoch) = self.needs.coded_epochs.iter().find(|epoch| is_fetched(epoch)).or(raw_epoch) {
             // The audit would count a replaced holder as one that has left.
             let may_replace_peers = !self.coverage.is_auditing_during_fetch();
             PeerNeed::Rebuilding {

@@ -20,7 +20,9 @@ impl Protocol {
             self.drain.as_ref().map(|drain| drain.list_abandoned_epochs(node)).unwrap_or_default();
         let postponed_epochs =
             &self.postponement.get_postponed_epochs(is_coverage_running) | &abandoned_epochs;
-        self.needs.preemption = Preemption { postponed_epochs, is_coverage_running, ..self.needs.preemption };
+        let waiting_epochs = self.saver.list_waiting_epochs(node.get_time());
+        self.needs.preemption =
+            Preemption { postponed_epochs, waiting_epochs, is_coverage_running, ..self.needs.preemption };
         self.needs.preemption.update_store_wait(node, fetcher, &self.rebuild, deferred_epochs);
         self.needs.window.select_epochs(node, peering, fetcher, &self.rebuild, deferred_epochs);
         self.coverage.imports.review_epochs(node, &self.rebuild, &mut fetcher.rng);
@@ -40,6 +42,7 @@ impl Protocol {
         self.bodies.probe.retain_verified_epochs(node, fetcher, &mut self.needs.reserve_blocked_epochs);
         self.needs.idle_epochs.extend(self.postponement.get_unavailable_epochs().iter().cloned());
         self.needs.idle_epochs.extend(abandoned_epochs);
+        self.needs.idle_epochs.extend(self.needs.preemption.waiting_epochs.iter().cloned());
         let background_epochs = self.manifests.verifier.epoch.into_iter().chain(restored_epoch);
         self.needs.idle_epochs.extend(background_epochs.map(|epoch| epoch..epoch + 1));
         self.needs.handover_heights = list_handover_heights(node, peering, fetcher);

@@ -11,6 +11,7 @@ mod drain_successors;
 mod imports;
 mod join_state;
 mod network;
+mod overload;
 mod postponement;
 mod pruning;
 mod reached_peers;

@@ -63,6 +63,8 @@ pub struct Network {
     pub spilled_symbol_count: u32,
     /// The jobs that store repair droplets. None ends.
     pub repair_count: u32,
+    /// The epoch of each decoder that was opened in memory.
+    pub opened_epochs: Vec<u64>,
     /// The epochs for which a decoder on disk was requested. None opens.
     pub disk_epochs: Vec<u64>,
     /// The last one that the node sent to any peer.
@@ -83,6 +85,8 @@ pub struct Network {
     pub last_window: Option<RangeSet<u64>>,
     /// The slice and the behavior of the holders that accept a dial, by the index of their record.
     pub listeners: BTreeMap<u8, (u8, Behavior)>,
+    /// The indices of those that have no free inbound slot.
+    pub full_listeners: BTreeSet<u8>,
     /// The index of the one that also offers all epochs raw.
     pub raw_listener: Option<u8>,
     /// The dials that those have accepted, the connections of them that are open, and the most at any time.
@@ -151,6 +155,7 @@ impl Network {
             disconnect_count: 0,
             spilled_symbol_count: 0,
             repair_count: 0,
+            opened_epochs: Vec::new(),
             disk_epochs: Vec::new(),
             last_announcement: Announcement::default(),
             answers_pings: false,
@@ -162,6 +167,7 @@ impl Network {
             events: Vec::new(),
             last_window: None,
             listeners: BTreeMap::new(),
+            full_listeners: BTreeSet::new(),
             raw_listener: None,
             dial_count: 0,
             socket_count: 0,
@@ -320,6 +326,12 @@ impl Network {
                             && let Some(&(slice, behavior)) = self.listeners.get(&index) =>
                     {
                         let connection = add_advertised_peer(self, index, slice);
+                        if self.full_listeners.contains(&index) {
+                            let goodbye = PeeringMessage::Goodbye("no inbound slot is free".into());
+                            let message = Message::Control(Control::Peering(goodbye));
+                            // It takes the place of the announcement.
+                            *self.events.last_mut().unwrap() = Event::Received { connection, message };
+                        }
                         self.behaviors.insert(connection, behavior);
                         (self.dial_count, self.socket_count) = (self.dial_count + 1, self.socket_count + 1);
                         self.max_socket_count = self.max_socket_count.max(self.socket_count);
@@ -567,6 +579,7 @@ impl Network {
     fn execute_decoder_job(&mut self, job: Job) -> Option<Outcome> {
         Some(match job {
             Job::OpenDecoder { epoch, .. } => {
+                self.opened_epochs.push(epoch);
                 self.known_symbols.insert(epoch, BTreeSet::new());
                 let decoder = OpenedDecoder { symbol_bytes: SYMBOL_BYTES, known_symbols: Vec::new() };
                 Outcome::DecoderOpened { epoch, result: Ok(decoder) }
