@@ -43,7 +43,9 @@ pub use loss_bound::{compute_required_exponent, get_max_miss_probability, is_los
 pub use protocol::plan::{JoinMethod, JoinPlan};
 pub use protocol::status::{HistoryVerification, Status};
 pub use protocol::{Protocol, WorkCounts};
-pub use saved_rule::{Holder, Response, SavedProof, SavedRule, Tally, Verdict, count_required_slices};
+pub use saved_rule::{
+    Holder, Response, SavedProof, SavedRule, Tally, Verdict, count_required_slices, get_checked_holder_count,
+};
 pub use serve::passes::{Pass, PassSchedule};
 pub use state::certificates::CertificateStatus;
 pub use state::config::{Config, JoinConfig, Role, StoredState};

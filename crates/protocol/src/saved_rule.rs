@@ -93,6 +93,12 @@ pub fn count_required_slices(coding: &CodingParameters, duplicate_count: u32) ->
     coding.min_saved_slices + duplicate_count.min(coding.min_saved_slices / 2).min(spare_id_count)
 }
 
+/// The holders that a node connects to for an audit or a challenge. Twice the minimum leaves room for a third of
+/// liars and for duplicate slices.
+pub fn get_checked_holder_count(coding: &CodingParameters) -> usize {
+    2 * coding.min_saved_slices as usize
+}
+
 impl Tally {
     /// The distinct slices that save the epoch. Two duplicates in excess let the adversary remove three more.
     pub fn get_required_count(&self, coding: &CodingParameters) -> u32 {

@@ -13,9 +13,8 @@ use cistern_code::{DropletGraph, DropletId, PeelGraph, SLICE_DROPLET_COUNT, SPAR
 use cistern_ledger::{BlockId, ChainId, CodingParameters};
 use cistern_protocol::coverage::{
     CoverageConfig, compute_repair_probability, get_alarm_slice_count, get_audit_target_count,
-    get_checked_holder_count,
 };
-use cistern_protocol::draw_slice_id;
+use cistern_protocol::{draw_slice_id, get_checked_holder_count};
 use cistern_scenario::random::{SeededRng, derive_rng};
 use cistern_scenario::spec::{ChurnSpec, ChurnStep, JoinMode, Scenario, Selection};
 use rand::RngExt;

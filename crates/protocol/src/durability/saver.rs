@@ -111,10 +111,11 @@ impl Saver {
     }
 
     /// The decoded epochs whose proof may take minutes. They need no peers of their own, and yield their memory.
-    pub(crate) fn list_waiting_epochs(&self, now: Duration) -> RangeSet<u64> {
+    pub(crate) fn list_waiting_epochs(&self, node: &NodeState) -> RangeSet<u64> {
+        let is_slow = self.is_deferred() || !node.config.has_sockets_for_holders();
         let epochs = self.decoded_epochs.iter();
         let waiting = epochs
-            .filter(|(_, decoded)| decoded.is_partial && (self.is_deferred() || decoded.is_overdue(now)));
+            .filter(|(_, decoded)| decoded.is_partial && (is_slow || decoded.is_overdue(node.get_time())));
         waiting.map(|(&epoch, _)| epoch..epoch + 1).collect()
     }
 
@@ -212,7 +213,10 @@ impl Saver {
             let is_new = !self.decoded_epochs.contains_key(&epoch);
             let mut decoded =
                 *self.decoded_epochs.entry(epoch).or_insert(DecodedEpoch::new(now, is_partial(epoch)));
-            if is_new || self.is_deferred() {
+            if is_new
+                || self.is_deferred()
+                || self.tour.as_ref().is_some_and(|tour| tour.lacks_socket) && decoded.is_partial
+            {
                 decoded.record_deferral(now);
             } else if now >= self.poll_at {
                 decoded.record_tally(now, self.count_holders(node, peering, fetcher, epoch));

@@ -27,6 +27,8 @@ pub(super) struct HolderTour {
     unclaimed_epoch: Option<u64>,
     /// Whether holders remain to be visited.
     pub is_advancing: bool,
+    /// Whether one of them waits for a socket.
+    pub lacks_socket: bool,
     /// Whether the samples suffice for every challenge if they are correct.
     pub is_complete: bool,
 }
@@ -114,6 +116,7 @@ impl HolderTour {
 
     pub(super) fn record_visits(&mut self, peering: &Peering, fetcher: &Fetcher, progress: &TourProgress) {
         self.is_advancing = progress.is_advancing && !self.is_complete;
+        self.lacks_socket = progress.is_waiting_for_socket;
         for (_, peer) in fetcher.peers.iter_listed(&progress.closed_connections) {
             let holder = describe_claim(peering, peer);
             if let Some(epochs) = peer.announcement.slice_epochs.last()

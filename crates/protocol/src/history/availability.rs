@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use cistern_code::SLICE_DROPLET_COUNT;
+use cistern_code::{SLICE_DROPLET_COUNT, SliceId};
 use rustc_hash::FxHashSet;
 
 use crate::fetch::{MAX_TICK_GAP, Peer, Requester};
@@ -174,8 +174,12 @@ impl UnavailableWatch {
 
 /// Whether the connected peers claim the body at `height`, or as many droplets as its epoch has symbols.
 pub(crate) fn is_claimed(node: &NodeState, fetcher: &Fetcher, height: u64) -> bool {
-    let epoch = node.local.find_epoch(height);
-    let (mut slices, mut repair_droplet_count) = (FxHashSet::default(), 0);
+    is_claimed_with(node, fetcher, height, FxHashSet::default())
+}
+
+/// Like [`is_claimed`], with the further `slices` of peers that are not connected.
+fn is_claimed_with(node: &NodeState, fetcher: &Fetcher, height: u64, mut slices: FxHashSet<SliceId>) -> bool {
+    let (epoch, mut repair_droplet_count) = (node.local.find_epoch(height), 0);
     for (connection, peer) in fetcher.peers.iter() {
         if peer.announcement.raw_heights.contains(&height) {
             return true;
@@ -187,16 +191,24 @@ pub(crate) fn is_claimed(node: &NodeState, fetcher: &Fetcher, height: u64) -> bo
         >= node.config.coding.symbol_count.into()
 }
 
-/// Whether the block at `height` is claimed, or the holdings of some known peer are still unknown.
+/// Whether the block at `height` is claimed, or the holdings of some known peer are still unknown. A holder also counts
+/// if a limit on connections at either end keeps it away.
 pub(crate) fn has_potential_source(
     node: &NodeState,
     peering: &Peering,
     fetcher: &Fetcher,
     height: u64,
 ) -> bool {
+    let list_absent_slices = || {
+        let peers = peering.iter_reached_peers(node.now, node.local.find_epoch(height));
+        let holders = peers.filter(|peer| peer.is_confirmed).map(|peer| peer.record);
+        holders.chain(peering.iter_refusing_records(node.now)).map(|record| record.slice).collect()
+    };
     is_claimed(node, fetcher, height)
         || has_unknown_peer(peering, fetcher)
         || fetcher.requests.link_state.is_reconnecting(node.get_time())
+        || height < node.local.get_unsealed_heights().start
+            && is_claimed_with(node, fetcher, height, list_absent_slices())
 }
 
 /// Whether a peer is yet to be dialed, or to announce its holdings.

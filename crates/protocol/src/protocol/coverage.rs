@@ -58,12 +58,14 @@ impl Protocol {
             std::iter::empty(),
             true,
         );
+        let has_sockets = self.node.config.has_sockets_for_holders();
+        let need = if has_sockets { PeerNeed::Checking { epoch } } else { PeerNeed::Visiting };
         self.demand.poll(
             &self.node,
             &mut self.peering,
             &self.fetcher,
             &mut self.actions,
-            PeerNeed::Checking { epoch },
+            need,
             self.load.get_load(),
         );
         self.peering.poll(self.node.now, &mut self.actions);

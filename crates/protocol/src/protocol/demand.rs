@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use crate::durability::coverage::get_checked_holder_count;
 use crate::fetch::Peer;
 use crate::peers::Demand;
 use crate::peers::Peering;
+use crate::saved_rule::get_checked_holder_count;
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
 use crate::wire::event::Actions;

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::timing::Timing;
 use crate::memory::PayloadLimits;
 use crate::peers::PeeringConfig;
-use crate::saved_rule::SavedRule;
+use crate::saved_rule::{SavedRule, get_checked_holder_count};
 use crate::wire::job::Inventory;
 use crate::wire::message::Tip;
 
@@ -77,6 +77,11 @@ impl Config {
 
     pub(crate) fn get_timing(&self) -> Timing {
         Timing::new(self.block_interval_ms)
+    }
+
+    /// Whether the limit on connections lets the node stay connected to all holders of a proof. It must else visit them in turn.
+    pub(crate) fn has_sockets_for_holders(&self) -> bool {
+        self.peering.max_outbound_count >= get_checked_holder_count(&self.coding)
     }
 
     pub(crate) fn get_saved_rule(&self) -> SavedRule {

@@ -36,6 +36,7 @@ use self::report::AuditResult;
 use self::schedule::{AuditKind, AuditSchedule, iter_unconfirmed_epochs};
 use self::stored_alarm::StoredAlarm;
 use super::SUBNET_CAP_CAUSE;
+use super::deferral::Deferral;
 use super::overlaps::select_epochs;
 use crate::fetch::{PendingRequest, Requester};
 use crate::history::manifests::{JoinCause, SliceJoin};
@@ -47,7 +48,7 @@ use crate::ranges::subtract_ranges;
 use crate::saved_rule::{Tally, Verdict};
 use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
-use crate::state::holders::is_limited_by_subnet_cap;
+use crate::state::holders::{are_holders_loaded, is_limited_by_subnet_cap};
 use crate::state::node::NodeState;
 use crate::sync::needs::Needs;
 use crate::wire::event::Actions;
@@ -67,6 +68,8 @@ pub(crate) struct Coverage {
     /// Whether the latest audit that loaded holders may not refuse has ended with no result, so that `result` is outdated.
     was_interrupted: bool,
     schedule: AuditSchedule,
+    /// Exists from when an early audit is due until an audit starts.
+    deferral: Option<Deferral>,
     /// An audit that the operator asked for, with its epoch if one was named.
     requested_audit: Option<Option<u64>>,
     /// The `requested_audit` that the running audit serves.
@@ -100,6 +103,7 @@ impl Coverage {
             has_audit_precedence: false,
             was_interrupted: false,
             schedule,
+            deferral: None,
             requested_audit: None,
             running_request: None,
             is_join_waiting: false,
@@ -279,6 +283,7 @@ impl Coverage {
         } else if !needs.is_any_urgent(&needs.raw_epochs) && !self.is_running() && lacks_only_idle_slices {
             // A drain requests the audits that it needs. Any other would take the connections of its drawn successors.
             let due_kind = self.schedule.poll_due(node, peering, fetcher).filter(|_| !peering.is_leaving());
+            let due_kind = due_kind.filter(|_| !self.review_deferral(node, peering, fetcher));
             match self.requested_audit.map(|_| AuditKind::Sampling).or(due_kind) {
                 Some(kind) => self.start_audit(node, fetcher, kind),
                 None => {
@@ -328,7 +333,17 @@ impl Coverage {
         }
     }
 
+    /// Returns whether the due audit waits for loaded holders. Each joiner needs one, and would dial them all.
+    fn review_deferral(&mut self, node: &NodeState, peering: &Peering, fetcher: &Fetcher) -> bool {
+        let now = node.get_time();
+        node.local.role == Role::Full
+            && !self.schedule.is_periodic_due(now)
+            && (self.deferral.get_or_insert(Deferral::new(now)))
+                .review_load(now, are_holders_loaded(node, peering, fetcher))
+    }
+
     fn start_audit(&mut self, node: &NodeState, fetcher: &mut Fetcher, kind: AuditKind) {
+        self.deferral = None;
         if node.local.get_epoch_count() == 0 {
             return;
         }

@@ -46,12 +46,6 @@ pub fn get_audit_target_count(coding: &CodingParameters) -> u32 {
     scale_min_saved_slices(coding, AUDIT_TARGET_PERCENT)
 }
 
-/// The holders that a node connects to for an audit or a challenge. Twice the minimum leaves room for a third of
-/// liars and for duplicate slices.
-pub fn get_checked_holder_count(coding: &CodingParameters) -> usize {
-    2 * coding.min_saved_slices as usize
-}
-
 fn scale_min_saved_slices(coding: &CodingParameters, percent: u32) -> u32 {
     coding.min_saved_slices.saturating_mul(percent).div_ceil(100).min(coding.slice_count)
 }

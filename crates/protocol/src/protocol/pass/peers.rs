@@ -1,6 +1,5 @@
 //! Deriving the node's demand for peers from the work of the other components.
 
-use crate::durability::coverage::get_checked_holder_count;
 use crate::protocol::Protocol;
 use crate::protocol::demand::PeerNeed;
 
@@ -32,8 +31,7 @@ impl Protocol {
             local.iter_partial_raw_epochs().filter(is_fetched).find(|&epoch| local.has_slice(epoch))
         };
         // An audit takes the holders that it could not dial for lost, so it shares only a search that reaches enough of them.
-        let has_sockets_for_audit =
-            node.config.peering.max_outbound_count >= get_checked_holder_count(&node.config.coding);
+        let has_sockets_for_audit = node.config.has_sockets_for_holders();
         let raw_epoch = self.needs.raw_epochs.iter().find(|&&epoch| !node.local.lacks_only_new_bodies(epoch));
         if let Some(&epoch) = self.needs.coded_epochs.iter().find(|epoch| is_fetched(epoch)).or(raw_epoch) {
             // The audit would count a replaced holder as one that has left.
@@ -49,7 +47,10 @@ impl Protocol {
             && (has_sockets_for_audit || self.coverage.get_epoch(node).is_none())
         {
             PeerNeed::Checking { epoch }
-        } else if self.coverage.get_epoch(node).is_some() || self.certificates.is_fetching_shards() {
+        } else if self.coverage.get_epoch(node).is_some()
+            || self.certificates.is_fetching_shards()
+            || self.saver.is_active() && !self.needs.preemption.waiting_epochs.is_empty()
+        {
             PeerNeed::Visiting
         } else if let Some(drain) = self.drain.as_ref().filter(|drain| drain.successors.is_empty()) {
             PeerNeed::DrawingSuccessors { absent_count: drain.absent_count }

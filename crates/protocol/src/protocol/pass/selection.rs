@@ -20,7 +20,7 @@ impl Protocol {
             self.drain.as_ref().map(|drain| drain.list_abandoned_epochs(node)).unwrap_or_default();
         let postponed_epochs =
             &self.postponement.get_postponed_epochs(is_coverage_running) | &abandoned_epochs;
-        let waiting_epochs = self.saver.list_waiting_epochs(node.get_time());
+        let waiting_epochs = self.saver.list_waiting_epochs(node);
         self.needs.preemption =
             Preemption { postponed_epochs, waiting_epochs, is_coverage_running, ..self.needs.preemption };
         self.needs.preemption.update_store_wait(node, fetcher, &self.rebuild, deferred_epochs);

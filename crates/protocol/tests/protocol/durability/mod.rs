@@ -1,6 +1,7 @@
 //! The rule for "saved", and what a node keeps, deletes and reports by it.
 
 mod alarms;
+mod connection_limit;
 mod consumers;
 mod copied_shards;
 mod copied_slices;

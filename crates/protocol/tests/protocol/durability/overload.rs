@@ -199,3 +199,23 @@ fn audit_takes_no_holder_without_a_free_slot_for_lost() {
     let status = network.run_for(100).get_status().coverage;
     assert_eq!((status.audit_count, status.coverage_alarm), (1, None));
 }
+
+#[test]
+fn early_audit_of_a_joiner_waits_until_the_load_of_the_holders_ends() {
+    let mut network = create_node(1, create_inventory(0..0), |_| {});
+    add_listeners(add_loaded_holders(&mut network, 0..20, Honest), 100..200, Honest).run_for(50);
+    assert_eq!(network.requests, []);
+    assert!(network.dial_count < 32, "{}", network.dial_count);
+    assert_eq!(announce_load(&mut network, 20, 1, Load::Idle).run_for(60).get_status().saved_height, Some(1));
+}
+
+#[test]
+fn block_is_not_unavailable_before_the_search_timeout_while_its_holders_have_no_free_slot() {
+    let mut network = create_node(1, Inventory::default(), |_| {});
+    network.add_holders(0..1, Honest).edit_announcements(|announcement| {
+        (announcement.slice_epochs, announcement.clock_unix_ms) = (create_set(0..0), 1)
+    });
+    add_full_listeners(&mut network, 100..110);
+    assert!((0..50).all(|_| network.run_for(1).get_status().unavailable_height.is_none()));
+    assert_eq!(network.run_for(30).get_status().unavailable_height, Some(0));
+}

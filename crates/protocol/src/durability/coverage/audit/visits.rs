@@ -8,11 +8,10 @@ use super::{
     get_size_limit,
 };
 use crate::durability::challenge::is_current;
-use crate::durability::coverage::policy::get_checked_holder_count;
 use crate::durability::coverage::schedule::AuditKind;
 use crate::fetch::Peer;
 use crate::peers::{EXTRA_SOCKET_COUNT, Peering, TourProgress, VisitNeeds, VisitState};
-use crate::saved_rule::Holder;
+use crate::saved_rule::{Holder, get_checked_holder_count};
 use crate::state::fetcher::Fetcher;
 use crate::state::holders::describe_claim;
 use crate::state::node::NodeState;

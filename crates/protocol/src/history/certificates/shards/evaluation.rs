@@ -63,7 +63,8 @@ impl Shards {
                 self.copier.record_check_failure(node, fetch.interval);
                 self.audit.intervals.insert(fetch.interval..fetch.interval + 1)
             }
-            Purpose::Archive | Purpose::Prune => {}
+            Purpose::Prune => self.tour_backoff.record_failure(node.get_time()),
+            Purpose::Archive => {}
         }
         false
     }

@@ -24,6 +24,7 @@ use rand::RngExt;
 use rangemap::RangeSet;
 
 use self::audit::ShardAudit;
+use self::backoff::Backoff;
 use self::cache::RecoveryCache;
 use self::copy::{ShardCopier, list_epoch_intervals};
 use self::fetch::{DIAL_TIME, ShardFetch};
@@ -111,6 +112,8 @@ pub(super) struct Shards {
     /// When the proofs are evaluated again, even if no response arrives.
     next_evaluation_at: Duration,
     cursors: [Cursor; PURPOSES.len()],
+    /// Delays the next proof by visits after one has failed, on a node that cannot keep the connections instead.
+    tour_backoff: Backoff,
     cache: RecoveryCache,
     offers: Offers,
     audit: ShardAudit,
@@ -344,6 +347,7 @@ impl Shards {
             self.cursors[previous as usize].has_failed = false;
             if previous.permits_deletion() {
                 peering.record_quorum(node.now);
+                self.tour_backoff = Backoff::default();
             }
             fetch.purpose = Purpose::Prune;
             if !(self.is_needed(node, Purpose::Prune, interval)
@@ -359,9 +363,10 @@ impl Shards {
     }
 
     fn needs_standing_proof(&self, node: &NodeState) -> bool {
-        self.cursors[Purpose::Prune as usize].has_failed
-            || self.is_leaving
-            || node.local.certificates.pruned_intervals.is_empty()
+        node.config.has_sockets_for_holders()
+            && (self.cursors[Purpose::Prune as usize].has_failed
+                || self.is_leaving
+                || node.local.certificates.pruned_intervals.is_empty())
     }
 
     fn prepare_proof(
@@ -371,7 +376,8 @@ impl Shards {
         fetcher: &Fetcher,
         interval: u64,
     ) -> bool {
-        prepare_proof(node, peering, fetcher, interval, !self.needs_standing_proof(node))
+        let may_visit = !self.needs_standing_proof(node) && self.tour_backoff.has_elapsed(node.get_time());
+        prepare_proof(node, peering, fetcher, interval, may_visit)
     }
 
     /// Each purpose may have one fetch in any case.

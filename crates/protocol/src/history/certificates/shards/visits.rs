@@ -34,6 +34,9 @@ impl Shards {
     /// Whether the same peers must be asked many times: for many intervals, until their certificates agree after a
     /// failed proof, or for the first proof after an import or a join, which an audit accompanies.
     pub(in crate::history::certificates) fn has_backlog(&self, node: &NodeState) -> bool {
+        if !node.config.has_sockets_for_holders() {
+            return false;
+        }
         if self.is_pruning && self.needs_standing_proof(node) {
             return true;
         }
