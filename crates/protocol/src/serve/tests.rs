@@ -26,8 +26,13 @@ pub(super) const PEER: PeerInfo = PeerInfo {
 };
 
 /// An old connection that has supplied nothing.
-pub(super) const STANDING: Standing =
-    Standing { connection_age: Duration::MAX, supplied_bytes: 0, stores_data: false };
+pub(super) const STANDING: Standing = Standing {
+    connection_age: Duration::MAX,
+    supplied_bytes: 0,
+    stores_data: false,
+    is_syncing: false,
+    has_address_lie: false,
+};
 
 /// A loopback client with an address of its own.
 pub(super) fn create_peer(connection: ConnectionId) -> PeerInfo {
@@ -519,6 +524,7 @@ fn client_gets_half_of_its_share_beside_greedy_ones_with_four_shares() {
                 class,
                 tier: None,
                 is_first_fed_copy: false,
+                is_stored: false,
                 weight,
                 byte_count: DROPLET_BYTES,
                 is_size_known: false,

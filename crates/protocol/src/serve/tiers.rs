@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 use super::class::{Class, ClassifiedRequest};
 use super::fair_queue::{FairQueue, QueueKey};
 use super::responses::SMALL_RESPONSE_BYTES;
+use crate::address::ClientGroup;
 use crate::fetch::Peer;
 use crate::peers::PeerInfo;
 use crate::wire::ids::{ConnectionId, PeerKey, RequestId};
@@ -21,7 +22,7 @@ use crate::wire::message::Request;
 /// A further key at an address is on probation until it supplies data, or its connection has this age. A liar that changes
 /// its key after each ban also loses what it has fetched, and asks for it again.
 const PROBATION_TIME: Duration = Duration::from_secs(30);
-/// Bounds the memory of the first keys to about 400 KiB. Past it, all are forgotten.
+/// Bounds the memory of the first keys to about 400 KiB, and that of the read debts. Past it, all are forgotten.
 const MAX_ADDRESS_COUNT: usize = 3584;
 /// Each supplied byte earns this many in [`Tier::SupplierRelay`], so one piece earns about one body.
 const RECIPROCATION_FACTOR: u64 = 32;
@@ -29,6 +30,10 @@ const RECIPROCATION_FACTOR: u64 = 32;
 const MAX_READ_REQUEST_COUNT: usize = 4;
 /// Beyond this many, its first ones are spare too. A dozen such clients would else keep a joiner waiting for minutes.
 const MAX_STORING_REQUEST_COUNT: usize = SLICE_DROPLET_COUNT as usize;
+/// Each response in [`Tier::Reads`] adds this to the debt of its client group, which falls in real time. A group with the debt
+/// of a whole read gets no more than a joiner does, so a few clients cannot take that tier's share.
+const READ_DEBT: Duration = Duration::from_secs(10);
+const MAX_READ_DEBT: Duration = READ_DEBT.saturating_mul(MAX_READ_REQUEST_COUNT as u32);
 
 /// What the server knows of the sender of a request.
 #[derive(Clone, Copy, Debug)]
@@ -38,6 +43,9 @@ pub(crate) struct Standing {
     pub(crate) supplied_bytes: u64,
     /// Whether the client is not syncing and announces that it stores the epoch or the body that it requests.
     pub(crate) stores_data: bool,
+    pub(crate) is_syncing: bool,
+    /// Whether an earlier key at its address has lied.
+    pub(crate) has_address_lie: bool,
 }
 
 impl Standing {
@@ -53,6 +61,8 @@ impl Standing {
             connection_age: now - peer.connected_at,
             supplied_bytes: peer.supplied_bytes,
             stores_data: stores_data && !peer.is_syncing(),
+            is_syncing: peer.is_syncing(),
+            has_address_lie: peer.count_address_lies() > 0,
         }
     }
 }
@@ -63,19 +73,22 @@ pub(super) enum Tier {
     SupplierRelay,
     /// New bodies for other clients.
     Relay,
-    /// Droplets, old bodies and metadata.
+    /// The first few droplets and old bodies for a client that stores their epoch, as in a read or a proof.
+    Reads,
+    /// Other droplets and old bodies, and metadata.
     History,
     /// Bodies and droplets for a client that may have changed its key, or that requests much of what it stores.
     Spare,
 }
 
-const TIERS: [Tier; 4] = [Tier::SupplierRelay, Tier::Relay, Tier::History, Tier::Spare];
+const TIERS: [Tier; 5] = [Tier::SupplierRelay, Tier::Relay, Tier::Reads, Tier::History, Tier::Spare];
 
 impl Tier {
     fn get_share(self) -> f64 {
         match self {
-            Self::SupplierRelay => 2.0,
+            Self::SupplierRelay => 8.0,
             Self::Relay | Self::History => 1.0,
+            Self::Reads => 0.5,
             Self::Spare => 1.0 / 32.0,
         }
     }
@@ -90,6 +103,8 @@ pub(super) struct TieredQueue {
     virtual_time: f64,
     /// What each connection has got in [`Tier::SupplierRelay`].
     reciprocated_bytes: FxHashMap<ConnectionId, u64>,
+    /// When the debt of each client group in [`Tier::Reads`] ends.
+    read_debt_ends: FxHashMap<ClientGroup, Duration>,
     /// The key under which each address made its first request.
     first_keys: FxHashMap<IpAddr, PeerKey>,
 }
@@ -106,7 +121,7 @@ impl TieredQueue {
 
     /// The number of clients that wait for history.
     pub(super) fn count_history_queues(&self) -> usize {
-        self.queues[Tier::History as usize].iter_keys().len()
+        [Tier::Reads, Tier::History].iter().map(|&tier| self.queues[tier as usize].iter_keys().len()).sum()
     }
 
     pub(super) fn iter_queues(&self) -> impl Iterator<Item = (Tier, &FairQueue)> {
@@ -119,6 +134,7 @@ impl TieredQueue {
 
     pub(super) fn push(
         &mut self,
+        now: Duration,
         (connection, peer, standing): (ConnectionId, &PeerInfo, Standing),
         mut request: ClassifiedRequest,
     ) {
@@ -127,7 +143,10 @@ impl TieredQueue {
         if self.first_keys.len() == MAX_ADDRESS_COUNT {
             self.first_keys.clear();
         }
-        let is_further_key = *self.first_keys.entry(peer.address.ip()).or_insert(peer.key) != peer.key;
+        let is_further_key = *self.first_keys.entry(peer.address.ip()).or_insert(peer.key) != peer.key
+            || standing.has_address_lie;
+        let has_read_credit =
+            self.read_debt_ends.get(&request.group).is_none_or(|&debt_end| debt_end < now + MAX_READ_DEBT);
         let tier = match request.class {
             Class::Metadata => Tier::History,
             Class::Bulk
@@ -136,6 +155,7 @@ impl TieredQueue {
                 Tier::Spare
             }
             _ if is_further_key && !has_supplied && standing.connection_age < PROBATION_TIME => Tier::Spare,
+            Class::Bulk if standing.stores_data && has_read_credit => Tier::Reads,
             Class::Bulk => Tier::History,
             Class::Relay
                 if has_supplied && reciprocated_bytes < RECIPROCATION_FACTOR * standing.supplied_bytes =>
@@ -144,17 +164,22 @@ impl TieredQueue {
             }
             Class::Relay => Tier::Relay,
         };
-        if tier == Tier::Spare
-            && standing.stores_data
-            && self.count_requests(connection) >= MAX_STORING_REQUEST_COUNT
-        {
-            for earlier in self.queues[Tier::History as usize].remove_queue((connection, Class::Bulk)) {
-                self.queues[tier as usize]
-                    .push(connection, ClassifiedRequest { tier: Some(tier), ..earlier });
+        if tier == Tier::Spare && standing.stores_data {
+            self.demote_requests(Tier::History, connection);
+            if self.count_requests(connection) >= MAX_STORING_REQUEST_COUNT {
+                self.demote_requests(Tier::Reads, connection);
             }
         }
-        request.tier = Some(tier);
+        (request.tier, request.is_stored) = (Some(tier), standing.stores_data);
         self.queues[tier as usize].push(connection, request);
+    }
+
+    /// Moves the requests of `connection` for droplets and bodies from `tier` to [`Tier::Spare`].
+    fn demote_requests(&mut self, tier: Tier, connection: ConnectionId) {
+        for request in self.queues[tier as usize].remove_queue((connection, Class::Bulk)) {
+            self.queues[Tier::Spare as usize]
+                .push(connection, ClassifiedRequest { tier: Some(Tier::Spare), ..request });
+        }
     }
 
     /// Whether [`Tier::Spare`] has had more than its share.
@@ -172,12 +197,18 @@ impl TieredQueue {
         tiers.into_iter().find_map(|tier| Some((tier, find_key(tier, &mut self.queues[tier as usize])?)))
     }
 
-    pub(super) fn pop(&mut self, tier: Tier, key: QueueKey) -> Option<ClassifiedRequest> {
+    pub(super) fn pop(&mut self, now: Duration, tier: Tier, key: QueueKey) -> Option<ClassifiedRequest> {
         let request = self.queues[tier as usize].pop(key)?;
         self.virtual_time = self.get_start(tier);
         self.tags[tier as usize] = self.virtual_time + request.byte_count as f64 / tier.get_share();
         if tier == Tier::SupplierRelay {
             *self.reciprocated_bytes.entry(key.0).or_default() += request.byte_count;
+        } else if tier == Tier::Reads {
+            if self.read_debt_ends.len() == MAX_ADDRESS_COUNT {
+                self.read_debt_ends.clear();
+            }
+            let debt_end = self.read_debt_ends.entry(request.group).or_default();
+            *debt_end = now.max(*debt_end) + READ_DEBT;
         }
         Some(request)
     }

@@ -78,9 +78,24 @@ fn new_connections_of_further_keys_divide_a_small_share_and_do_not_starve() {
 #[test]
 fn clients_that_supply_nothing_divide_a_bounded_share_of_relay() {
     let share = measure_share((SUPPLIER, create_piece), (STANDING, create_piece));
-    assert!((0.6..0.7).contains(&share), "suppliers got {share}");
+    assert!((0.85..0.9).contains(&share), "suppliers got {share}");
     let share = measure_share((STANDING, create_droplet), (STANDING, create_piece));
     assert!((0.3..0.55).contains(&share), "joiners got {share}");
+}
+
+#[test]
+fn new_bodies_of_syncing_clients_take_nothing_from_the_share_of_followers() {
+    let joiner = Standing { is_syncing: true, ..SUPPLIER };
+    let share = measure_share((STANDING, create_piece), (joiner, create_piece));
+    assert!((0.45..0.55).contains(&share), "followers got {share}");
+}
+
+#[test]
+fn first_key_at_an_address_that_has_lied_is_on_probation() {
+    let suspect = Standing { has_address_lie: true, ..NEW_CONNECTION };
+    let [new_share, old_share] = [suspect, Standing { connection_age: Duration::MAX, ..suspect }]
+        .map(|standing| measure_share((standing, create_droplet), (STANDING, create_droplet)));
+    assert!(new_share > 0.0 && new_share < 0.035 && old_share > 0.035, "{new_share}, {old_share}");
 }
 
 #[test]
@@ -110,16 +125,52 @@ fn clients_that_queue_more_than_a_slice_of_stored_data_do_not_delay_a_joiner() {
         let (connection, peer) = (ConnectionId(index), create_peer(ConnectionId(index)));
         for id in 0..request_count {
             let group = ClientGroup::from_ip(peer.address.ip());
-            let request = classifier.classify_request(group, RequestId(id.into()), DROPLET).unwrap();
-            queue.push((connection, &peer, standing), request);
+            let request = classifier.classify_request((group, false), RequestId(id.into()), DROPLET).unwrap();
+            queue.push(Duration::ZERO, (connection, &peer, standing), request);
         }
     }
     let served = Vec::from_iter((0..9).map(|_| {
         let (tier, key) = queue.find_key(|_, queue| queue.find_next(|_, _| true)).unwrap();
-        assert_eq!(queue.pop(tier, key).unwrap().tier, Some(tier));
+        assert_eq!(queue.pop(Duration::ZERO, tier, key).unwrap().tier, Some(tier));
         key.0
     }));
     assert_eq!(served.iter().filter(|connection| connection.0 == 16).count(), 8, "{served:?}");
+}
+
+/// Returns the fraction of responses that go to `storing_count` clients that store the data, beside `joiner_count` joiners. Each
+/// client always has one request, and a response takes `response_time`.
+fn measure_read_share(storing_count: u64, joiner_count: u64, response_time: Duration) -> f64 {
+    let (mut queue, mut classifier) = (TieredQueue::default(), Classifier::new());
+    let mut push_request = |queue: &mut TieredQueue, now, connection: ConnectionId| {
+        let (peer, standing) =
+            (create_peer(connection), if connection.0 < storing_count { STORING } else { STANDING });
+        let client = (ClientGroup::from_ip(peer.address.ip()), false);
+        let request = classifier.classify_request(client, RequestId(0), DROPLET).unwrap();
+        queue.push(now, (connection, &peer, standing), request);
+    };
+    (0..storing_count + joiner_count)
+        .for_each(|index| push_request(&mut queue, Duration::ZERO, ConnectionId(index)));
+    let reads = (0..RESPONSE_COUNT as u32).filter(|&index| {
+        let (tier, key) = queue.find_key(|_, queue| queue.find_next(|_, _| true)).unwrap();
+        queue.pop(response_time * index, tier, key);
+        push_request(&mut queue, response_time * index, key.0);
+        key.0.0 < storing_count
+    });
+    reads.count() as f64 / RESPONSE_COUNT as f64
+}
+
+#[test]
+fn reads_and_proofs_get_a_third_of_history_however_many_or_few_the_joiners_are() {
+    for joiner_count in [1, 100] {
+        let share = measure_read_share(100, joiner_count, Duration::from_millis(250));
+        assert!((0.32..0.35).contains(&share), "{share} beside {joiner_count} joiners");
+    }
+}
+
+#[test]
+fn client_that_reads_without_pause_gains_little_over_a_joiner() {
+    let share = measure_read_share(1, 49, Duration::from_millis(250));
+    assert!((0.02..0.05).contains(&share), "{share}");
 }
 
 #[test]
