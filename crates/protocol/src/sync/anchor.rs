@@ -41,13 +41,16 @@ fn get_request_end(height: u64) -> u64 {
     height.checked_next_multiple_of(CHECKPOINT_INTERVAL).map_or(u64::MAX, |checkpoint| checkpoint + 1)
 }
 
-/// Returns the highest range to request between `next_height` and `anchor_height` that is not `covered`.
+/// Returns the highest range to request between `next_height` and `anchor_height` that is not `covered`. The window of
+/// requests has at most `max_height_count` heights, but at least one range.
 pub(super) fn find_descending_range(
     next_height: u64,
     anchor_height: u64,
+    max_height_count: u64,
     covered: &RangeSet<u64>,
 ) -> Option<Range<u64>> {
-    let window_start = get_request_end(anchor_height).saturating_sub(WINDOW_LENGTH).max(next_height);
+    let window_length = (max_height_count / RANGE_LENGTH * RANGE_LENGTH).clamp(RANGE_LENGTH, WINDOW_LENGTH);
+    let window_start = get_request_end(anchor_height).saturating_sub(window_length).max(next_height);
     let gap = covered.gaps(&(window_start..anchor_height.saturating_add(1))).last()?;
     let end = get_request_end(gap.end - 1);
     Some(end.saturating_sub(RANGE_LENGTH).max(gap.start)..end)

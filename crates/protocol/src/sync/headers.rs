@@ -79,6 +79,8 @@ impl Response {
 pub(crate) struct HeaderSync {
     /// The lookahead beyond the minimum.
     extra_lookahead: u64,
+    /// The mean size of a header with its certificates, in the last response of a bulk download.
+    bytes_per_height: u64,
     responses: Vec<Response>,
     /// The heights requested and the size of the response that is being verified.
     appending: Option<(Range<u64>, u64)>,
@@ -135,6 +137,12 @@ impl HeaderSync {
         (buffered_bytes as u64) < node.config.payload_limits.body_bytes
     }
 
+    /// The heights whose responses fit in the buffer. Any further ones would be dropped on arrival, and requested again.
+    fn get_max_lookahead(&self, node: &NodeState) -> u64 {
+        node.config.payload_limits.body_bytes
+            / self.bytes_per_height.max(node.config.compact_header_bytes).max(1)
+    }
+
     /// Returns whether `source` supplied the newest header.
     pub(crate) fn handle_appended(
         &mut self,
@@ -161,6 +169,12 @@ impl HeaderSync {
                     self.truncating_peers.record_truncation(fetcher, source, height);
                 }
                 let verified_count = node.local.get_next_height().saturating_sub(heights.start);
+                // A response below a distant anchor makes progress only if it is complete.
+                let is_descending = heights.start > node.local.get_next_height();
+                let received_count = if is_descending { heights.end - heights.start } else { verified_count };
+                if has_progressed && received_count >= MAX_TIP_RANGE_LENGTH {
+                    self.bytes_per_height = payload_bytes.div_ceil(received_count);
+                }
                 self.extra_lookahead = if verified_count < CHECKPOINT_INTERVAL / 2 {
                     self.extra_lookahead / 2
                 } else {
@@ -312,17 +326,18 @@ impl HeaderSync {
         mut covered: RangeSet<u64>,
         is_source: impl Fn(ConnectionId, &Peer) -> bool,
     ) -> Option<Range<u64>> {
-        let next_height = node.local.get_next_height();
+        let (next_height, max_lookahead) = (node.local.get_next_height(), self.get_max_lookahead(node));
         if let Some(anchor_height) = get_distant_anchor_height(node) {
             loop {
-                let heights = find_descending_range(next_height, anchor_height, &covered)?;
+                let heights = find_descending_range(next_height, anchor_height, max_lookahead, &covered)?;
                 if !request_prefix(node, fetcher, actions, &mut heights.clone(), &is_source) {
                     return Some(heights);
                 }
                 covered.insert(heights);
             }
         }
-        let lookahead = MIN_LOOKAHEAD_HEIGHTS + self.extra_lookahead;
+        let lookahead =
+            (MIN_LOOKAHEAD_HEIGHTS + self.extra_lookahead).min(max_lookahead).max(MIN_LOOKAHEAD_HEIGHTS);
         let window_end = (next_height + lookahead) / CHECKPOINT_INTERVAL * CHECKPOINT_INTERVAL + 1;
         covered.gaps(&(next_height..window_end)).find_map(|mut gap| {
             while !gap.is_empty() && request_prefix(node, fetcher, actions, &mut gap, &is_source) {}

@@ -85,6 +85,39 @@ impl Follower {
     }
 }
 
+#[test]
+fn headers_that_arrive_faster_than_they_are_verified_are_requested_once() {
+    const HEIGHT_COUNT: u64 = 200_000;
+    for bytes_per_height in [50, 1000] {
+        let mut config = Config { block_interval_ms: 1, ..create_config() };
+        config.payload_limits.body_bytes = 2 << 20;
+        let mut network = Network::new(config, StoredState::default());
+        let tip = Tip { height: HEIGHT_COUNT - 1, id: BLOCK_ID, timestamp_ms: 0 };
+        network.connect_peer(false, Announcement { tip: Some(tip), ..Announcement::default() });
+        let (mut requested_count, mut next_height) = (0, 0);
+        network.run_for(60.0, |network, action| match action {
+            Action::Request { connection, id, request: Request::Headers { heights }, .. } => {
+                requested_count += heights.end - heights.start;
+                network.send_data(connection, id, vec![0; heights.count() * bytes_per_height])
+            }
+            Action::Run(Job::AppendHeaders { source, first_height, payload }) => {
+                let height_count = (payload.len() / bytes_per_height) as u64;
+                next_height = next_height.max(first_height + height_count);
+                let tip = Some(Tip { height: next_height - 1, ..tip });
+                let delay = Duration::from_micros(50 * height_count);
+                for outcome in [
+                    Outcome::ChainChanged { tip, sealed: Vec::new() },
+                    Outcome::HeadersAppended { source, result: Ok(()) },
+                ] {
+                    network.schedule_event(delay, Event::Outcome(outcome));
+                }
+            }
+            _ => {}
+        });
+        assert_eq!((next_height, requested_count), (HEIGHT_COUNT, HEIGHT_COUNT), "{bytes_per_height}");
+    }
+}
+
 const REPLAYS: [Replay; 3] =
     [Replay::Evidence { first_height: 0 }, Replay::Evidence { first_height: HELD_COUNT }, Replay::FalseTip];
 
