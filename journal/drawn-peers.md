@@ -42,8 +42,8 @@ The 3 s apply only to a clock that was confirmed and undisputed when the node it
 of all clocks still bounds the age of the tip meanwhile, and the guarantee rests on that. A dispute that outlasts them suspends readiness.
 The confirmation leaves the disk at once, and lapses only after 60 s, since a small network whose seeds have retired cannot renew it.
 
-Peers that cannot be dialed are never drawn, so a seed's draw [may be two nodes for good](bugs/fast_clock_makes_seeds_unready.md). A draw that is
-not conclusive therefore disputes a clock only if over 40% of all clocks do too.
+Peers that cannot be dialed are never drawn, so a seed's draw [may be two nodes for good](bugs/fast_clock_makes_seeds_unready.md). A draw
+therefore disputes a clock only if over 40% of all clocks do too, and [overrules no majority](undialable-votes.md).
 
 ## Left
 

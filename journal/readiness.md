@@ -92,8 +92,8 @@ the [drawn peers](drawn-peers.md) report a later time for 60 s. The node is not 
 addresses, it waits for the clock of one peer.
 
 The age uses the latest of the local clock, the peers' median within the [address caps](../docs/durability.md#address-caps), and
-certified timestamps, so a stale tip looks recent only if the local clock and most peers' clocks are slow. Inbound peers cannot
-outvote 16 dialed ones that all confirm the local clock, and the node dials more once over 40% of its clocks are later. A fast clock or a halted chain suspends readiness.
+certified timestamps, so a stale tip looks recent only if the local clock and most peers' clocks are slow. The node dials
+more peers while over 40% of its clocks are later, so that [inbound ones cannot outvote it for long](undialable-votes.md). A fast clock or a halted chain suspends readiness.
 
 A needed block is *unavailable* after 60 s without progress, or 5 s if peers claim too little and every address was tried.
 An offer is no progress. While the body is offered raw, the 60 s grow by the timeout of one request, or by the expected

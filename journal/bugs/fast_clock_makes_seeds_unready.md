@@ -7,4 +7,4 @@
 - **Fix:** a draw that is not conclusive disputes a clock only if over 40% of all clocks are later too.
 - **Cost:** a slow clock that is confirmed stays so while 60% of all peers share its error and the later draw is not conclusive. The guarantee
   excludes that case. An adversary gains nothing, since it could drop the traffic of the later peers instead.
-- **Tests:** `only_a_conclusive_draw_overrules_peers_that_cannot_be_dialed`, `checks/regressions/fast_clock_makes_seeds_unready.py`.
+- **Tests:** `draw_overrules_peers_that_cannot_be_dialed_only_with_over_40_percent_of_all_clocks`, `checks/regressions/fast_clock_makes_seeds_unready.py`.

@@ -12,7 +12,7 @@ use crate::wire::event::Actions;
 use crate::wire::ids::{ConnectionId, Now, PeerKey};
 use crate::wire::peering_message::PeeringMessage;
 use crate::wire::record::PeerRecord;
-use crate::witnesses::draw_by_subnet;
+use crate::witnesses::{Votes, draw_by_subnet};
 
 /// The failed dial-backs after which a node stops advertising its address.
 const FAILED_DIAL_BACK_LIMIT: u32 = 3;
@@ -217,9 +217,12 @@ impl Reachability {
     }
 
     pub(super) fn note_observed_ip(&mut self, ip: IpAddr) {
-        let mut records = self.record.iter().chain(&self.second_record);
-        let is_current = records.any(|record| record.address.ip() == ip.to_canonical());
+        let is_current = self.iter_record_ips().any(|record_ip| record_ip == ip.to_canonical());
         self.is_update_due |= self.get_fixed_address().is_none() && !is_current;
+    }
+
+    fn iter_record_ips(&self) -> impl Iterator<Item = IpAddr> {
+        self.record.iter().chain(&self.second_record).map(|record| record.address.ip())
     }
 
     /// A mapping leads to a specific listening address from the one that peers observe.
@@ -367,10 +370,11 @@ impl Peering {
     /// A dial-back goes to the address that the peer observes, so it tests the record only if that is the record's. If
     /// the peers observe another address, or the node has no record, that counts as a failure.
     pub(super) fn check_dialability(&mut self, now: Duration, actions: &mut Actions) {
-        let state = &mut self.reachability;
-        if now < state.next_dial_back_at {
+        if now < self.reachability.next_dial_back_at {
             return;
         }
+        let is_record_confirmed = self.is_record_confirmed(now);
+        let state = &mut self.reachability;
         let iter_outbound =
             || self.connections.iter_joined().filter(|(_, connection)| connection.info.is_outbound);
         // A seed may have only inbound peers, and a sole outbound peer may lie.
@@ -406,8 +410,7 @@ impl Peering {
                 port.retry_at = now + REACHABILITY_CHECK_INTERVAL + MIN_DIAL_BACK_INTERVAL;
             }
         } else if !is_ip_confirmed
-            && !(self.connections.iter_joined())
-                .any(|(_, peer)| peer.get_draw_time(now).is_some() && state.is_record_observed(peer))
+            && !is_record_confirmed
             && iter_outbound().any(|(_, connection)| {
                 state.record.is_none()
                     || (state.is_in_record_network(connection) && !is_behind_proxy(connection))
@@ -419,6 +422,17 @@ impl Peering {
         }
         state.next_dial_back_at = now + state.dial_back_interval;
         state.dial_back_interval = (state.dial_back_interval * 2).min(MAX_DIAL_BACK_INTERVAL);
+    }
+
+    /// Whether a drawn peer observes the address of the record, or enough other peers to outrank the outbound ones.
+    fn is_record_confirmed(&self, now: Duration) -> bool {
+        let state = &self.reachability;
+        let is_elected =
+            |ip: IpAddr| self.find_observed_ip(now, |other| other.is_ipv4() == ip.is_ipv4()) == Some(ip);
+        (self.connections.iter_joined())
+            .any(|(_, peer)| peer.get_draw_time(now).is_some() && state.is_record_observed(peer))
+            || self.get_outbound_count() > 0
+                && state.get_address().is_some_and(|address| is_elected(address.ip()))
     }
 
     /// The peer names only the port, so it cannot direct a dial at another host.
@@ -451,29 +465,8 @@ impl Peering {
         is_started
     }
 
-    /// Returns the IP address that peers in the most subnets observe, in the widest scope that has one.
-    /// Peers that this node drew outrank the others, IPv4 outranks IPv6, which fewer peers can dial, and a tie keeps the current address.
+    /// Returns the observed IP address, or else the current one, or else the source address toward peers behind a proxy.
     fn elect_observed_ip(&self, now: Duration, is_accepted: impl Fn(&IpAddr) -> bool) -> Option<IpAddr> {
-        let mut voters = BTreeMap::<IpAddr, BTreeSet<(bool, Subnet)>>::new();
-        for (_, connection) in self.connections.iter_joined() {
-            let scope = Scope::from_ip(connection.info.address.ip());
-            if let Some(ip) = connection
-                .observed_ip
-                .filter(|ip| is_accepted(ip) && scope.is_some() && Scope::from_ip(*ip) == scope)
-            {
-                voters
-                    .entry(ip)
-                    .or_default()
-                    .insert((connection.get_draw_time(now).is_some(), connection.info.subnet));
-            }
-        }
-        let records = self.reachability.record.iter().chain(&self.reachability.second_record);
-        let current_ip = records.map(|record| record.address.ip()).find(&is_accepted);
-        let elected = voters.into_iter().max_by_key(|(ip, voters)| {
-            let drawn_count = voters.iter().filter(|(is_drawn, _)| *is_drawn).count();
-            let is_current = Some(*ip) == current_ip;
-            (drawn_count > 0, Scope::from_ip(*ip), ip.is_ipv4(), drawn_count, voters.len(), is_current)
-        });
         let find_source_ip = || {
             let proxied =
                 self.connections.iter_joined().filter(|(_, connection)| is_behind_proxy(connection));
@@ -481,7 +474,46 @@ impl Peering {
             let mut source_ips = self.reachability.source_ips.iter().copied();
             source_ips.find(|ip| is_accepted(ip) && Scope::from_ip(*ip) == scope)
         };
-        elected.map(|(ip, _)| ip).or(current_ip).or_else(find_source_ip)
+        let current_ip = self.reachability.iter_record_ips().find(&is_accepted);
+        self.find_observed_ip(now, &is_accepted).or(current_ip).or_else(find_source_ip)
+    }
+
+    /// Returns the IP address that peers in the most subnets observe, in the widest scope that has one.
+    /// Peers that this node drew outrank the others, IPv4 outranks IPv6, which fewer peers can dial, and a tie keeps the current address.
+    ///
+    /// Undialable peers are never drawn, so the few drawn peers of a seed may all lie. Those yield to 60% of all peers.
+    fn find_observed_ip(&self, now: Duration, is_accepted: impl Fn(&IpAddr) -> bool) -> Option<IpAddr> {
+        let observations = Vec::from_iter(self.connections.iter_joined().filter_map(|(_, connection)| {
+            let scope = Scope::from_ip(connection.info.address.ip());
+            let is_valid = |ip: &IpAddr| is_accepted(ip) && scope.is_some() && Scope::from_ip(*ip) == scope;
+            Some((connection.observed_ip.filter(is_valid)?, connection))
+        }));
+        let mut voters = BTreeMap::<IpAddr, BTreeSet<(bool, Subnet)>>::new();
+        for (ip, connection) in &observations {
+            let is_drawn = connection.get_draw_time(now).is_some();
+            voters.entry(*ip).or_default().insert((is_drawn, connection.info.subnet));
+        }
+        let current_ip = self.reachability.iter_record_ips().find(&is_accepted);
+        let get_network = |ip: IpAddr| (Scope::from_ip(ip), ip.is_ipv4());
+        let count_drawn = |ip: &IpAddr| voters[ip].iter().filter(|(is_drawn, _)| *is_drawn).count();
+        let elected_ip = *voters.keys().max_by_key(|&ip| {
+            (
+                count_drawn(ip) > 0,
+                get_network(*ip),
+                count_drawn(ip),
+                voters[ip].len(),
+                Some(*ip) == current_ip,
+            )
+        })?;
+        // No number of inbound peers outranks most of a full set of outbound ones.
+        if 2 * count_drawn(&elected_ip) > self.config.idle_outbound_count {
+            return Some(elected_ip);
+        }
+        let is_rival = |ip: &IpAddr| get_network(*ip) == get_network(elected_ip);
+        let common_ip = *voters.keys().filter(|ip| is_rival(ip)).max_by_key(|&ip| voters[ip].len())?;
+        let answers = (observations.iter().filter(|(ip, _)| is_rival(ip)))
+            .map(|(ip, connection)| (connection.info.address.ip(), *ip != common_ip));
+        Some(if Votes::count_answers(1, answers).exceeds_liar_fraction() { elected_ip } else { common_ip })
     }
 }
 

@@ -9,6 +9,7 @@ use super::needs::{Needs, has_enough_droplets};
 use crate::fetch::Peer;
 use crate::peers::Peering;
 use crate::saved_rule::{Tally, Verdict};
+use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
 use crate::state::holders::{
     describe_claim, describe_record, has_too_few_claims, is_drawn, iter_reached_holders,
@@ -158,28 +159,50 @@ pub(crate) fn is_kept_raw_by_most_holders(
     has_raw_majority(node, fetcher, epoch, is_witness, |peer| peer.has_slice(epoch))
 }
 
-/// Whether a storage node must keep `epoch` raw. Storage nodes keep nothing raw and would all wait for each other, so they
-/// count only if the holders that this node has itself reached may save the epoch.
+/// Whether a storage node must keep `epoch` raw, or `None` if a peer offers it raw and only a count of its holders can tell.
+///
+/// Storage nodes keep nothing raw and would all wait for each other, so they count only if the holders that this node has
+/// itself reached may save the epoch. Undialable peers are never drawn, so any offer suffices once the node's own dials have
+/// shown the epoch unsaved.
 pub(crate) fn needs_storage_nodes(
     node: &NodeState,
     peering: &Peering,
     fetcher: &Fetcher,
     epoch: u64,
-) -> bool {
+) -> Option<bool> {
+    let heights = node.local.get_heights(epoch);
+    let is_offering = |peer: &Peer| !peer.info.is_introduced && peer.unsaved_heights.overlaps(&heights);
+    if !fetcher.peers.iter().any(|(_, peer)| is_offering(peer)) {
+        return Some(false);
+    }
     let is_witness = |peer: &Peer| is_drawn(node, peering, peer);
-    let has_too_few_reached_holders = || {
-        let claimants = fetcher.peers.iter().filter(|(_, peer)| peer.has_durable_slice(epoch));
-        let claims =
-            BTreeMap::from_iter(claimants.map(|(_, peer)| (peer.info.key, describe_claim(peering, peer))));
-        let reached_holders = iter_reached_holders(node, peering, epoch, |key| claims.contains_key(key));
-        let holders = Vec::from_iter(claims.values().copied().chain(reached_holders));
-        node.config.get_saved_rule().count_holders(&holders).get_verdict(&node.config.coding)
-            == Verdict::NotSaved
-    };
-    is_kept_raw_by_most_holders(node, fetcher, epoch, is_witness)
-        || has_raw_majority(node, fetcher, epoch, is_witness, |peer| {
-            peer.has_slice(epoch) && !peer.has_storage_role
-        }) && (node.proofs.unsaved_epochs.contains(&epoch) || has_too_few_reached_holders())
+    let is_full_holder = |peer: &Peer| peer.has_slice(epoch) && !peer.has_storage_role;
+    let has_full_majority = has_raw_majority(node, fetcher, epoch, is_witness, is_full_holder);
+    let is_audited_unsaved = node.proofs.unsaved_epochs.contains(&epoch);
+    if is_kept_raw_by_most_holders(node, fetcher, epoch, is_witness)
+        || has_full_majority && is_audited_unsaved
+    {
+        return Some(true);
+    }
+    if !has_too_few_reached_holders(node, peering, fetcher, epoch) {
+        return Some(false);
+    }
+    // A fetch restarts discovery, which must not end the role.
+    let has_seen_network = node.local.role == Role::Full || peering.has_finished_discovery();
+    (has_full_majority
+        || is_audited_unsaved
+        || has_seen_network && is_unsavable(node, peering, fetcher, epoch))
+    .then_some(true)
+}
+
+/// Whether the connected holders of `epoch`, and those that this node has reached before, are too few to save it.
+fn has_too_few_reached_holders(node: &NodeState, peering: &Peering, fetcher: &Fetcher, epoch: u64) -> bool {
+    let claimants = fetcher.peers.iter().filter(|(_, peer)| peer.has_durable_slice(epoch));
+    let claims =
+        BTreeMap::from_iter(claimants.map(|(_, peer)| (peer.info.key, describe_claim(peering, peer))));
+    let reached_holders = iter_reached_holders(node, peering, epoch, |key| claims.contains_key(key));
+    let holders = Vec::from_iter(claims.values().copied().chain(reached_holders));
+    node.config.get_saved_rule().count_holders(&holders).get_verdict(&node.config.coding) == Verdict::NotSaved
 }
 
 fn has_raw_majority(

@@ -460,16 +460,16 @@ fn confirmation_outlasts_a_dispute_that_a_larger_draw_ends() {
 }
 
 #[test]
-fn only_a_conclusive_draw_overrules_peers_that_cannot_be_dialed() {
+fn draw_overrules_peers_that_cannot_be_dialed_only_with_over_40_percent_of_all_clocks() {
     let mut follower = start_confirmed_follower();
     follower.connect_undialable_peers(100..160);
-    follower.meet_peers(20..35, true, HOUR_MS);
+    follower.meet_peers(20..60, true, HOUR_MS);
     // This outlasts the time after which a dispute ends the confirmation.
     for _ in 0..20 {
         (100..160).for_each(|index| follower.receive_clock(index, follower.true_unix_ms));
         assert!(follower.becomes_ready(None) && follower.clock_origin_unix_ms.is_some());
     }
-    assert!(!follower.meet_peers(35..36, true, HOUR_MS).becomes_ready(None));
+    assert!(!follower.meet_peers(60..61, true, HOUR_MS).becomes_ready(None));
 }
 
 impl Follower {
@@ -491,6 +491,19 @@ fn inbound_peers_that_have_left_do_not_overrule_a_draw() {
     let mut follower = start_confirmed_follower();
     follower.meet_peers(100..106, false, 0).meet_peers(20..23, true, HOUR_MS);
     assert!(!follower.becomes_ready(None));
+}
+
+#[test]
+fn inbound_peers_that_have_left_do_not_outvote_the_connected_ones() {
+    let mut follower = start_confirmed_follower();
+    follower.meet_peers(100..106, false, 0).connect_undialable_peers(20..23);
+    (20..23).for_each(|index| follower.receive_clock(index, follower.true_unix_ms + HOUR_MS));
+    // The first interval includes the 3 s of the draw.
+    for _ in 0..2 {
+        while follower.node.poll_action(follower.now).is_some() {}
+        follower.advance_time(INTERVAL_MS);
+    }
+    assert!(follower.node.get_status(follower.now).not_ready_reason.unwrap().contains("report a later time"));
 }
 
 #[test]

@@ -125,6 +125,11 @@ impl Coverage {
         self.requested_audit = Some(epoch);
     }
 
+    /// Schedules a census while `is_needed`: a raw offer may show an epoch that the network has not saved.
+    pub(crate) fn review_offer_census(&mut self, node: &NodeState, fetcher: &mut Fetcher, is_needed: bool) {
+        self.schedule.review_offer_census(node, fetcher, is_needed);
+    }
+
     pub(crate) fn follow_join(&mut self, join: &mut SliceJoin) {
         self.is_join_waiting = join.cause == JoinCause::NotSaved;
         if let Some(epoch) = join.audit_request.take().filter(|_| self.audit.is_none()) {
@@ -411,7 +416,7 @@ impl Coverage {
         let audit = self.audit.take()?;
         fetcher.requests.cancel_claims(Requester::Audit, |_| true, actions);
         self.audit_count += u64::from(audit.kind == AuditKind::Sampling);
-        self.schedule.record_end(audit.kind, audit.is_finished(node, peering, fetcher));
+        self.schedule.record_end(node, audit.kind, audit.is_finished(node, peering, fetcher));
         if audit.kind == AuditKind::Sampling && !audit.is_background {
             self.was_interrupted = true;
             self.schedule.postpone_periodic_audit(node, fetcher);

@@ -2,7 +2,8 @@
 //!
 //! Besides the periodic audits, a node audits early while it has *unconfirmed* epochs: it holds their slice, got
 //! it without their raw bodies, and does not know yet that the network has saved them. If the known peers claim too few
-//! slices for that, it runs one *census* instead: an audit that dials the holders and requests nothing.
+//! slices for that, it runs one *census* instead: an audit that dials the holders and requests nothing. A storage
+//! node runs one to check a raw offer of an old epoch, since made-up addresses can hide that the holders are too few.
 //!
 //! Early audits follow a mass join, so they run in the background: a loaded holder refuses them. Periodic ones take
 //! their fair share, or greedy peers could prevent every audit and so every repair.
@@ -75,6 +76,10 @@ impl Shortfall {
 pub(super) struct AuditSchedule {
     /// `Duration::MAX` once an audit of either kind has covered the unconfirmed epochs.
     census_at: Option<Duration>,
+    /// When a storage node checks a raw offer.
+    offer_census_at: Option<Duration>,
+    /// One audit interval after the last finished audit of either kind, which bounds the dials that false offers cause.
+    min_offer_census_at: Duration,
     /// Whether the latest audit or census met enough claims to confirm its epoch.
     pub(super) has_enough_claims: bool,
     periodic_at: Duration,
@@ -101,6 +106,8 @@ impl AuditSchedule {
         let periodic_at = draw_periodic_time(node, fetcher, FIRST_DELAY_FACTORS);
         Self {
             census_at: None,
+            offer_census_at: None,
+            min_offer_census_at: Duration::ZERO,
             has_enough_claims: false,
             periodic_at,
             audit_timeout: MIN_AUDIT_TIMEOUT,
@@ -152,12 +159,19 @@ impl AuditSchedule {
         {
             return Some(AuditKind::Sampling);
         }
-        self.census_at.filter(|&census_at| now >= census_at).map(|_| AuditKind::Census)
+        let mut census_times = [self.census_at, self.offer_census_at].into_iter().flatten();
+        census_times.any(|census_at| now >= census_at).then_some(AuditKind::Census)
+    }
+
+    pub(super) fn review_offer_census(&mut self, node: &NodeState, fetcher: &mut Fetcher, is_needed: bool) {
+        self.offer_census_at = (is_needed && node.get_time() >= self.min_offer_census_at)
+            .then(|| self.offer_census_at.unwrap_or_else(|| draw_early_time(node, fetcher, 0)));
     }
 
     /// When [`Self::poll_due`] must be called next. During an alarm it watches the known peers.
     pub(super) fn get_next_timeout(&self) -> Duration {
-        let times = [self.early_at, self.census_at, self.recovery_slice_count.map(|_| Duration::ZERO)];
+        let recovery_time = self.recovery_slice_count.map(|_| Duration::ZERO);
+        let times = [self.early_at, self.census_at, self.offer_census_at, recovery_time];
         times.into_iter().flatten().fold(self.periodic_at, Duration::min)
     }
 
@@ -236,7 +250,11 @@ impl AuditSchedule {
         self.census_at = Some(census_at);
     }
 
-    pub(super) fn record_end(&mut self, kind: AuditKind, is_finished: bool) {
+    pub(super) fn record_end(&mut self, node: &NodeState, kind: AuditKind, is_finished: bool) {
+        self.offer_census_at = None;
+        if is_finished {
+            self.min_offer_census_at = node.get_time() + node.config.coverage.audit_interval;
+        }
         self.census_at = is_finished.then_some(Duration::MAX);
         if kind == AuditKind::Census {
             return;

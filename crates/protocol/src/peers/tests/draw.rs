@@ -44,20 +44,57 @@ fn peers_that_dial_a_node_of_a_large_network_do_not_select_themselves() {
     assert!(inbound_count >= 30 && drawn_count <= inbound_count / 10, "{drawn_count} of {inbound_count}");
 }
 
-#[test]
-fn one_dialed_liar_does_not_replace_the_address_of_a_seed() {
-    let mut network = Network::default();
-    network.add_custom_node(create_address(0), Vec::new(), &[], |config| {
-        config.listen = Some(SocketAddr::from(([0; 16], 7000)));
-    });
-    (0..11).for_each(|_| _ = network.add_node(&[0]));
-    network.run_for_s(10);
-    let liar = network.add_node(&[1]);
+fn falsify_observations(network: &mut Network, liar: usize) {
     network.nodes[liar].rewrite = Some(Box::new(|message| {
         if let PeeringMessage::Hello(hello) = message {
             hello.observed_ip = create_address(1000).ip();
         }
     }));
+}
+
+#[test]
+fn one_dialed_liar_does_not_replace_the_address_of_a_seed() {
+    check_address_of_seed(true);
+}
+
+#[test]
+fn one_dialed_liar_does_not_replace_the_address_of_a_seed_with_undialable_peers() {
+    check_address_of_seed(false);
+}
+
+#[test]
+fn inbound_liars_do_not_replace_the_address_that_the_outbound_peers_observe() {
+    let mut network = Network::default();
+    (0..12).for_each(|_| _ = network.add_node(&[0]));
+    network.run_for_s(10);
+    let index = network.add_custom_node(create_address(12), vec![create_address(0)], &[], |config| {
+        config.listen = Some(SocketAddr::from(([0; 16], 7000)));
+    });
+    network.run_for_s(30);
+    for _ in 0..40 {
+        let liar = add_client(&mut network, index);
+        network.nodes[liar].accepts_inbound = false;
+        falsify_observations(&mut network, liar);
+    }
+    for _ in 0..30 {
+        network.run_for_s(1);
+        assert_eq!(network.nodes[index].peering.get_status().advertised_addresses, [create_address(index)]);
+    }
+    assert!(count_inbound_peers(&network, index).1 >= 30);
+}
+
+fn check_address_of_seed(are_peers_dialable: bool) {
+    let mut network = Network::default();
+    network.add_custom_node(create_address(0), Vec::new(), &[], |config| {
+        config.listen = Some(SocketAddr::from(([0; 16], 7000)));
+    });
+    for _ in 0..11 {
+        let index = network.add_node(&[0]);
+        network.nodes[index].accepts_inbound = are_peers_dialable;
+    }
+    network.run_for_s(10);
+    let liar = network.add_node(&[1]);
+    falsify_observations(&mut network, liar);
     network.call_node(0, |peering, now, actions| {
         peering.start_dial(now.monotonic, create_address(liar), actions)
     });

@@ -14,7 +14,7 @@ impl Protocol {
 
     /// Makes a storage node act as a full one while the network cannot save. A wrong decision deletes nothing.
     pub(super) fn review_role(&mut self) {
-        let Self { node, peering, fetcher, .. } = self;
+        let Self { node, peering, fetcher, coverage, .. } = self;
         if node.config.role != Role::Storage {
             return;
         }
@@ -22,8 +22,10 @@ impl Protocol {
             peering.count_known_addresses() < node.config.coding.min_saved_slices as usize;
         let is_network_small =
             has_few_addresses && (node.local.role == Role::Full || peering.has_finished_discovery());
-        let has_unsaved_epoch = (node.local.get_epoch_count().checked_sub(MAX_UNSAVED_EPOCH_COUNT))
-            .is_some_and(|epoch| needs_storage_nodes(node, peering, fetcher, epoch));
+        let is_needed = (node.local.get_epoch_count().checked_sub(MAX_UNSAVED_EPOCH_COUNT))
+            .map_or(Some(false), |epoch| needs_storage_nodes(node, peering, fetcher, epoch));
+        coverage.review_offer_census(node, fetcher, is_needed.is_none() && !is_network_small);
+        let has_unsaved_epoch = is_needed == Some(true);
         let role = if is_network_small || has_unsaved_epoch { Role::Full } else { Role::Storage };
         if std::mem::replace(&mut node.local.role, role) != role {
             tracing::info!(

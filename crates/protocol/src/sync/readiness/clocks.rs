@@ -13,13 +13,17 @@ use crate::address::{Scope, Subnet};
 use crate::peers::{DRAW_LIFETIME, PeerInfo, Peering};
 use crate::state::timing::Timing;
 use crate::wire::ids::{Now, PeerKey};
-use crate::witnesses::{Votes, compute_median};
+use crate::witnesses::{Quota, Votes, compute_median};
 
 const WINDOW_SAMPLE_COUNT: usize = 4;
 
 /// Votes outlive their connections, because a third of liars is often a majority of ten peers.
 pub(super) const MAX_VOTE_COUNT: usize = 256;
+/// The limit while clocks disagree. It holds a draw that outvotes the 320 inbound connections with a third of it lying.
+pub(super) const MAX_CONTESTED_VOTE_COUNT: usize = 2048;
 const MAX_VOTE_AGE: Duration = Duration::from_secs(3600);
+/// The votes of one draw expire together, so the next draw starts this long before.
+const REDRAW_LEAD_TIME: Duration = Duration::from_secs(120);
 
 /// Returns what a clock that reads `unix_ms` at `now` read at monotonic time zero.
 pub(super) fn compute_origin_unix_ms(now: Now, unix_ms: u64) -> i128 {
@@ -101,6 +105,11 @@ impl Vote {
     pub(super) fn is_drawn(&self, now: Now) -> bool {
         self.drawn_at.is_some_and(|drawn_at| now.monotonic <= drawn_at + DRAW_LIFETIME)
     }
+
+    /// Whether the voter is connected or drawn. Any other one selected itself, and has left.
+    fn is_active(&self, now: Now) -> bool {
+        self.is_connected || self.is_drawn(now)
+    }
 }
 
 #[derive(Debug)]
@@ -155,19 +164,44 @@ impl PeerClocks {
                 is_connected: true,
             },
         );
-        if self.votes.len() > MAX_VOTE_COUNT {
-            // Anyone can connect and stay, so the latest draws remain, and not the latest reports.
-            let evicted = self
-                .votes
-                .iter()
-                .min_by_key(|(_, vote)| (vote.drawn_at.filter(|_| vote.is_drawn(now)), vote.reported_at));
-            let evicted = *evicted.expect("the map is not empty").0;
-            self.votes.remove(&evicted);
+        if is_new && self.is_over_capacity(now) {
+            self.evict_vote(now, peer.address.ip());
         }
         is_new
     }
 
-    pub(super) fn mark_connected_voters(&mut self, is_connected: impl Fn(PeerKey) -> bool) {
+    /// Removes one vote for the new one from `new_ip`. An allocation that exceeds its cap displaces only its own votes.
+    fn evict_vote(&mut self, now: Now, new_ip: IpAddr) {
+        let allocation = Subnet::from_ip(new_ip).get_allocation();
+        let is_in_allocation = |vote: &Vote| Subnet::from_ip(vote.ip).get_allocation() == allocation;
+        let mut quota = Quota::new(self.subnet_cap);
+        let is_within_cap =
+            self.votes.values().filter(|vote| is_in_allocation(vote)).all(|vote| quota.admit_peer(vote.ip));
+        let candidates = self.votes.iter().filter(|(_, vote)| is_within_cap || is_in_allocation(vote));
+        // Anyone can connect and stay, so the latest draws remain, and not the latest reports.
+        let evicted = candidates.min_by_key(|(_, vote)| {
+            (vote.drawn_at.filter(|_| vote.is_drawn(now)), vote.is_connected, vote.reported_at)
+        });
+        let evicted = *evicted.expect("the new vote is a candidate").0;
+        self.votes.remove(&evicted);
+    }
+
+    /// Each clock that is later than the local one raises the capacity by two. An eviction thus changes no majority: it
+    /// occurs only while the other votes lead by over `MAX_VOTE_COUNT`.
+    fn is_over_capacity(&self, now: Now) -> bool {
+        let vote_count = self.votes.len();
+        vote_count > MAX_CONTESTED_VOTE_COUNT
+            || vote_count > MAX_VOTE_COUNT && vote_count > MAX_VOTE_COUNT + 2 * self.count_later_voters(now)
+    }
+
+    fn count_later_voters(&self, now: Now) -> usize {
+        let local_origin = compute_origin_unix_ms(now, now.unix_ms);
+        self.iter_origins(now).filter(|&(reported, _)| self.is_later(reported, local_origin)).count()
+    }
+
+    /// Also removes the votes that have expired.
+    pub(super) fn mark_connected_voters(&mut self, now: Now, is_connected: impl Fn(PeerKey) -> bool) {
+        self.votes.retain(|_, vote| vote.is_current(now));
         self.votes.values_mut().for_each(|vote| vote.is_connected = is_connected(vote.key));
     }
 
@@ -183,32 +217,33 @@ impl PeerClocks {
         self.seed_votes.extend(vote.map(|vote| (address, vote.clone())));
     }
 
-    /// Of two middle origins this takes the later one, which is the safe direction. Inbound peers do not count against
-    /// the local clock once the drawn ones confirm it.
+    /// Of two middle origins this takes the later one, which is the safe direction. No draw overrules it, since most peers
+    /// cannot be dialed and are never drawn.
     pub(super) fn compute_median_origin(&self, now: Now) -> Option<i128> {
-        let local_origin = compute_origin_unix_ms(now, now.unix_ms);
-        let median = compute_median(self.subnet_cap, &self.list_reports(now, |_| true));
-        if median > Some(local_origin + self.max_drift_ms) && self.is_confirmed_by_draw(now, local_origin) {
-            return compute_median(self.subnet_cap, &self.list_reports(now, |vote| vote.is_drawn(now)));
-        }
-        median
+        compute_median(self.subnet_cap, &self.list_reports(now, |_| true))
     }
 
-    /// Whether more clocks than liars can have are later than the local one and the drawn median, and the draw is too
-    /// small to overrule them. Inbound peers select themselves, so they may soon be the majority.
+    /// Whether more clocks than liars can have are later than the local one and the drawn median, now or once the oldest
+    /// votes have expired. Inbound peers select themselves, so they may soon be the majority unless the node draws more.
     pub(super) fn needs_drawn_clocks(&self, now: Now) -> bool {
+        if self.count_later_voters(now) == 0 {
+            return false;
+        }
         let local_origin = compute_origin_unix_ms(now, now.unix_ms);
         let drawn_median =
             compute_median(self.subnet_cap, &self.list_reports(now, |vote| vote.is_drawn(now)));
         let origin = drawn_median.map_or(local_origin, |median| median.max(local_origin));
-        self.count_votes(now, |_| true, |reported| self.is_later(reported, origin)).exceeds_liar_fraction()
-            && !self.is_confirmed_by_draw(now, origin)
+        let redraw_time = Now { monotonic: now.monotonic + REDRAW_LEAD_TIME, ..now };
+        [now, redraw_time].into_iter().any(|time| {
+            self.has_later_fraction(now, origin, |vote| vote.is_current(time))
+                || self.has_later_fraction(now, origin, |vote| vote.is_current(time) && vote.is_active(now))
+        })
     }
 
     /// The drawn clocks that are later than both the local one and the median of all, unless the draw has overruled them.
     pub(super) fn count_open_dissent(&self, now: Now) -> Votes {
         let local_origin = compute_origin_unix_ms(now, now.unix_ms);
-        if !self.iter_origins(now).any(|(reported, _)| self.is_later(reported, local_origin)) {
+        if self.count_later_voters(now) == 0 {
             return Votes::default();
         }
         let origin = self.compute_median_origin(now).map_or(local_origin, |median| median.max(local_origin));
@@ -235,17 +270,18 @@ impl PeerClocks {
             .is_conclusive()
     }
 
-    /// Whether over 40% of the drawn clocks are later than `origin`. Most nodes cannot be dialed, so a draw may stay too
-    /// small to be conclusive. It then counts only if over 40% of all clocks are later too, with or without those
-    /// of the undrawn peers that have left.
-    pub(super) fn is_disputed_by_draw(&self, now: Now, origin: i128) -> bool {
-        let is_later = |reported| self.is_later(reported, origin);
-        let drawn_votes = self.count_votes(now, |vote| vote.is_drawn(now), is_later);
-        drawn_votes.exceeds_liar_fraction()
-            && (drawn_votes.is_conclusive()
-                || self.count_votes(now, |_| true, is_later).exceeds_liar_fraction()
-                || (self.count_votes(now, |vote| vote.is_connected || vote.is_drawn(now), is_later))
-                    .exceeds_liar_fraction())
+    /// Whether most active clocks, or over 40% of the drawn ones, are later than `origin`. Most nodes cannot be dialed, so a
+    /// draw of any size may be a minority of the peers. It counts only if over 40% of all clocks are later too.
+    pub(super) fn is_disputed(&self, now: Now, origin: i128) -> bool {
+        self.count_votes(now, |vote| vote.is_active(now), |reported| self.is_later(reported, origin))
+            .is_majority()
+            || self.has_later_fraction(now, origin, |vote| vote.is_drawn(now))
+                && self.has_later_fraction(now, origin, |_| true)
+    }
+
+    /// Whether over 40% of the clocks that `is_counted` accepts are later than `origin`.
+    fn has_later_fraction(&self, now: Now, origin: i128, is_counted: impl Fn(&Vote) -> bool) -> bool {
+        self.count_votes(now, is_counted, |reported| self.is_later(reported, origin)).exceeds_liar_fraction()
     }
 
     fn is_later(&self, reported_origin: i128, origin: i128) -> bool {

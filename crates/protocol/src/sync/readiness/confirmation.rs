@@ -42,8 +42,8 @@ impl ClockConfirmation {
         let local_origin = compute_origin_unix_ms(now, now.unix_ms);
         let was_confirmed = self.is_current(now);
         let was_saved = was_confirmed && self.disputed_since.is_none();
-        self.disputed_since = (clocks.is_disputed_by_draw(now, local_origin))
-            .then(|| self.disputed_since.unwrap_or(now.monotonic));
+        self.disputed_since =
+            (clocks.is_disputed(now, local_origin)).then(|| self.disputed_since.unwrap_or(now.monotonic));
         let is_confirmed = match self.disputed_since {
             Some(disputed_since) => was_confirmed && now.monotonic < disputed_since + MAX_DISPUTE_DURATION,
             None => was_confirmed || is_synchronized || has_quorum(peering, now, clocks, local_origin),
@@ -69,8 +69,10 @@ impl ClockConfirmation {
         clocks: &PeerClocks,
         origin_unix_ms: i128,
     ) -> Result<(), &'static str> {
-        if clocks.is_disputed_by_draw(now, origin_unix_ms) {
-            return Err("over 40% of the drawn peers report a later time than the local clock");
+        if clocks.is_disputed(now, origin_unix_ms) {
+            return Err(
+                "most peers, or over 40% of the drawn ones, report a later time than the local clock",
+            );
         }
         let is_undisputed = self.disputed_since.is_none();
         if self.is_current(now) && is_undisputed || has_quorum(peering, now, clocks, origin_unix_ms) {

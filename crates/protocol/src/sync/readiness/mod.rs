@@ -55,13 +55,11 @@ pub(crate) struct Readiness {
     confirmation: ClockConfirmation,
     /// Whether later clocks may soon outvote the local one, or dispute it, unless the node draws more peers.
     needs_drawn_clocks: bool,
-    /// Whether over 40% of the drawn clocks are later than the local one and the median of all.
+    /// Whether over 40% of the drawn clocks, or of all, are later. The draw then has no limit on its size.
     is_disputed: bool,
     early_draw_started_at: Option<Duration>,
     /// Until this time, the first answers of an early draw do not dispute a clock that was confirmed when it started.
     confirmation_stands_until: Duration,
-    /// Whether a voter that is later than the local clock was added since the last review.
-    has_new_later_voter: bool,
     next_review_at: Duration,
 }
 
@@ -83,7 +81,6 @@ impl Readiness {
             is_disputed: false,
             early_draw_started_at: None,
             confirmation_stands_until: Duration::ZERO,
-            has_new_later_voter: false,
             next_review_at: Duration::ZERO,
         }
     }
@@ -129,7 +126,6 @@ impl Readiness {
             self.next_review_at = now.monotonic;
         }
         if i128::from(clock_unix_ms) > i128::from(now.unix_ms) + self.get_allowance_ms() {
-            self.has_new_later_voter |= is_new_voter;
             let delay = if is_new_voter && peer.is_outbound { Duration::ZERO } else { REVIEW_INTERVAL };
             self.next_review_at = self.next_review_at.min(now.monotonic + delay);
         }
@@ -147,7 +143,7 @@ impl Readiness {
     ) -> bool {
         let now = node.get_time();
         if now >= self.next_review_at {
-            self.peer_clocks.mark_connected_voters(|key| peering.is_key_connected(key));
+            self.peer_clocks.mark_connected_voters(node.now, |key| peering.is_key_connected(key));
             self.peer_clocks.mark_drawn_voters(|key| peering.get_draw_time(now, key));
             self.confirmation.review_clock(node, peering, actions, &self.peer_clocks, false);
             self.review_votes(node.now);
@@ -179,10 +175,9 @@ impl Readiness {
     }
 
     fn review_votes(&mut self, now: Now) {
-        let is_review_due = std::mem::take(&mut self.has_new_later_voter) || self.needs_drawn_clocks;
-        let may_be_outvoted = is_review_due && self.peer_clocks.needs_drawn_clocks(now);
+        let may_be_outvoted = self.peer_clocks.needs_drawn_clocks(now);
         let dissent = self.peer_clocks.count_open_dissent(now);
-        self.is_disputed = dissent.exceeds_liar_fraction();
+        self.is_disputed = may_be_outvoted || dissent.exceeds_liar_fraction();
         self.early_draw_started_at.take_if(|started_at| now.monotonic >= *started_at + EARLY_DRAW_INTERVAL);
         if self.early_draw_started_at.is_none()
             && (may_be_outvoted || dissent.exceeds_fraction(MAX_SETTLED_DISSENT_FRACTION))
@@ -193,13 +188,13 @@ impl Readiness {
             && self
                 .early_draw_started_at
                 .is_some_and(|started_at| now.monotonic < started_at + EARLY_DRAW_DURATION);
-        self.needs_drawn_clocks = self.is_disputed || is_early_draw || may_be_outvoted;
+        self.needs_drawn_clocks = self.is_disputed || is_early_draw;
     }
 
     fn start_early_draw(&mut self, now: Now) {
         self.early_draw_started_at = Some(now.monotonic);
         if self.confirmation.is_current(now)
-            && !self.peer_clocks.is_disputed_by_draw(now, compute_origin_unix_ms(now, now.unix_ms))
+            && !self.peer_clocks.is_disputed(now, compute_origin_unix_ms(now, now.unix_ms))
             && self.first_peers_deadline.is_some_and(|deadline| deadline < now.monotonic)
         {
             self.confirmation_stands_until = now.monotonic + FIRST_PEERS_TIMEOUT;
@@ -321,6 +316,7 @@ fn format_seconds(duration_ms: i128) -> String {
 #[cfg(test)]
 mod tests {
     use std::net::SocketAddr;
+    use std::ops::Range;
 
     use super::*;
     use crate::address::Subnet;
@@ -396,13 +392,103 @@ mod tests {
         }
     }
 
+    /// Adds one peer with `clock_unix_ms` in each of `subnets`.
+    fn observe_clocks(readiness: &mut Readiness, subnets: Range<u16>, is_outbound: bool, clock_unix_ms: u64) {
+        subnets.for_each(|subnet| observe_clock(readiness, subnet, 1, is_outbound, clock_unix_ms));
+    }
+
+    fn is_drawing(readiness: &mut Readiness, now: Now) -> bool {
+        readiness.review_votes(now);
+        readiness.review_visits(now).is_some_and(|needs| needs.needs_dials)
+    }
+
     #[test]
-    fn inbound_clocks_do_not_outvote_a_conclusive_draw() {
-        let mut readiness = create_readiness(TRUE_TIME_MS);
-        (100..300).for_each(|subnet| observe_clock(&mut readiness, subnet, 1, false, u64::MAX));
+    fn draw_grows_until_it_outvotes_the_inbound_clocks() {
+        for (inbound_count, liar_period) in [(200, u16::MAX), (320, 3)] {
+            let mut readiness = create_readiness(TRUE_TIME_MS);
+            observe_clocks(&mut readiness, 100..100 + inbound_count, false, u64::MAX);
+            assert!(check_age(&readiness, START, 0).is_err());
+            for subnet in (1000..3000).step_by(50) {
+                if is_drawing(&mut readiness, START) {
+                    for subnet in subnet..subnet + 50 {
+                        let clock_unix_ms = if subnet % liar_period == 0 { u64::MAX } else { TRUE_TIME_MS };
+                        observe_clock(&mut readiness, subnet, 1, true, clock_unix_ms);
+                    }
+                }
+            }
+            assert!(!is_drawing(&mut readiness, START));
+            assert_eq!(check_age(&readiness, START, 0), Ok(()));
+        }
+    }
+
+    #[test]
+    fn draw_is_repeated_before_its_votes_expire() {
+        let mut readiness = Readiness::new(INTERVAL_MS, 1, None);
+        observe_clocks(&mut readiness, 0..60, true, TRUE_TIME_MS);
+        for (elapsed_s, expected) in [(3400, false), (3500, true)] {
+            let now =
+                Now { monotonic: Duration::from_secs(elapsed_s), unix_ms: TRUE_TIME_MS + 1000 * elapsed_s };
+            for subnet in 100..135 {
+                let is_outbound = subnet >= 130;
+                let peer = create_peer(([0x3fff, subnet, 0, 0, 0, 0, 0, 1], 1).into(), is_outbound);
+                let clock_unix_ms = if is_outbound { now.unix_ms } else { u64::MAX };
+                readiness.observe_peer_clock(now, &peer, clock_unix_ms, is_outbound.then_some(now.monotonic));
+            }
+            // The peers of the first draw have left, and the draws of the five outbound ones are newer.
+            readiness.peer_clocks.mark_connected_voters(now, |_| false);
+            readiness.review_votes(now);
+            assert_eq!(readiness.needs_drawn_clocks, expected, "{elapsed_s}");
+        }
+    }
+
+    #[test]
+    fn drawn_slow_clocks_do_not_overrule_more_undialable_ones() {
+        for (drawn_count, undialable_count) in [(16, 17), (150, 160), (300, 320)] {
+            for is_draw_first in [false, true] {
+                let mut readiness = Readiness::new(INTERVAL_MS, 1, None);
+                for is_outbound in [is_draw_first, !is_draw_first] {
+                    match is_outbound {
+                        true => observe_clocks(&mut readiness, 0..drawn_count, true, TRUE_TIME_MS),
+                        false => observe_clocks(
+                            &mut readiness,
+                            500..500 + undialable_count,
+                            false,
+                            TRUE_TIME_MS + 60_000,
+                        ),
+                    }
+                }
+                assert!(check_age(&readiness, START, 0).is_err(), "{drawn_count}, {is_draw_first}");
+            }
+        }
+    }
+
+    #[test]
+    fn third_of_fast_clocks_disputes_nothing_although_all_are_drawn() {
+        for fast_count in [16, 160] {
+            let mut readiness = Readiness::new(INTERVAL_MS, 1, None);
+            observe_clocks(&mut readiness, 0..fast_count, true, u64::MAX);
+            observe_clocks(&mut readiness, 500..500 + 2 * fast_count, false, TRUE_TIME_MS);
+            assert_eq!(check_age(&readiness, START, 0), Ok(()));
+            assert!(!readiness.peer_clocks.is_disputed(START, TRUE_TIME_MS.into()), "{fast_count}");
+        }
+    }
+
+    #[test]
+    fn subnets_of_one_allocation_do_not_evict_other_clocks() {
+        let mut readiness = Readiness::new(INTERVAL_MS, 1, None);
+        observe_clocks(&mut readiness, 0..10, false, TRUE_TIME_MS + 60_000);
+        for subnet in 0..1000 {
+            let peer = create_peer(([0x3fff, 100, subnet, 0, 0, 0, 0, 1], 1).into(), false);
+            readiness.observe_peer_clock(START, &peer, TRUE_TIME_MS, None);
+        }
         assert!(check_age(&readiness, START, 0).is_err());
-        (9..16).for_each(|subnet| observe_clock(&mut readiness, subnet, 1, true, TRUE_TIME_MS));
-        assert_eq!(check_age(&readiness, START, 0), Ok(()));
+    }
+
+    #[test]
+    fn flood_of_later_clocks_is_bounded() {
+        let mut readiness = create_readiness(TRUE_TIME_MS);
+        observe_clocks(&mut readiness, 100..2200, false, u64::MAX);
+        assert_eq!(readiness.peer_clocks.votes.len(), clocks::MAX_CONTESTED_VOTE_COUNT);
     }
 
     #[test]

@@ -651,6 +651,43 @@ fn dialed_liars_cannot_make_a_seed_exceed_the_budget() {
     assert!(count_raw_epochs(&network) <= MAX_RETAINED_EPOCH_COUNT, "{}", count_raw_epochs(&network));
 }
 
+/// Returns a storage node that has dialed `holder_count` others, and whose only full peer is undialable and offers every
+/// epoch raw.
+fn create_storage_network(holder_count: u32) -> Network {
+    let inventory = Inventory { slice_epochs: create_set(0..20), ..Inventory::default() };
+    let mut network = Network::with_config(20, inventory, |config| config.role = Role::Storage);
+    network.answers_pings = true;
+    network.add_holders(0..holder_count, Busy);
+    set_capabilities(&mut network.events, TEMPORARY_PEERS_CAPABILITY | STORAGE_ROLE_FLAG);
+    network.add_peer(100, Honest, None, false, true);
+    network
+}
+
+#[test]
+fn storage_node_stores_unsaved_epochs_of_an_undialable_full_node() {
+    // With no failure, the dials to the made-up addresses stay in progress.
+    for dial_failure in [Some(DialFailure::Rejected), None] {
+        let mut network = create_storage_network(3);
+        network.add_records(10..200).dial_failure = dial_failure;
+        assert_eq!(network.run_for(240).get_status().acting_role, Role::Full, "{dial_failure:?}");
+        assert_eq!(count_raw_epochs(&network), 20, "{dial_failure:?}");
+    }
+}
+
+#[test]
+fn inbound_raw_offer_costs_a_storage_node_of_a_saving_network_only_one_census() {
+    let mut network = create_storage_network(1);
+    network.listeners.extend((10..100).map(|index| (index, (index, Honest))));
+    network.add_records(10..100);
+    let mut dial_counts = Vec::new();
+    for _ in 0..600 {
+        assert_eq!(network.run_for(1).get_status().acting_role, Role::Storage);
+        dial_counts.push(network.dial_count);
+    }
+    assert!(dial_counts[599] <= 110, "{dial_counts:?}");
+    assert_eq!(network.requests, []);
+}
+
 #[test]
 fn untried_addresses_do_not_keep_a_storage_node_from_acting_as_a_full_node() {
     for raw_holder_count in 1..=2 {
