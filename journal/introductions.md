@@ -50,9 +50,9 @@ without a reset. No payload is relayed.
 An undialable node seeks 12 introduced peers, and accepts up to 30. Any node seeks 24 while it is behind. A rebuild seeks three for each
 one that is sending, from 64 to 280, and replaces those that fail. The least useful one is replaced each minute.
 
-A rebuild also leaves a *standing request* at each introducer. An undialable node whose uplink is not full, and that is under 5 blocks
+A rebuild also leaves a *standing request* at each introducer. An undialable node whose uplink is not full, and that is under 10 blocks
 behind, leaves an offer at six. An introducer matches the two, and each side renews until it has enough. A joiner keeps its slot at such a holder
-while it requests history every 15 s. A following node has at most 64 sockets that it has opened, dials included, so it serves up to
+while it requests history every 15 s, or [every 3 s in a stampede](stampede-matching.md). A following node has at most 64 sockets that it has opened, dials included, so it serves up to
 38 joiners.
 
 An introduced peer only supplies bytes: it is never a witness, a clock,
@@ -67,7 +67,7 @@ An introducer may name any address, so:
 - A node acts only on an introduction that it requested from a peer that it drew. A dialable node never dials for one.
 - The address must be in an allowed scope, and in none narrower than the introducer's. The key must be the introduced one.
 - A node makes one attempt, with a 5 s connect timeout, for each public subnet, or local address and port, in 10 minutes. In all it makes
-  128 that fail, and then one in 10 s; a joiner's standing requests have only the next bound. It may reconnect at once to a peer with which it was copying a slice.
+  128 that fail, and then one in 10 s and one for each introduced peer that has exchanged data; a joiner's standing requests have only the next bound. It may reconnect at once to a peer with which it was copying a slice.
 - The delay of an introducer's next request doubles with every second one that gives no peer, up to 512 s. An introducer gets no
   ordinary request while four of its peers are connected. An offer is not delayed while history fills the uplinks of over a third of
   the dialed peers. A search for holders asks each peer once.

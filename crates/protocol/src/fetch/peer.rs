@@ -247,6 +247,11 @@ impl Peer {
         self.outstanding_count + self.unverified_count == 0
     }
 
+    /// When the last response ended, or else the connection opened. `None` unless the peer is idle.
+    pub(crate) fn get_idle_start(&self) -> Option<Duration> {
+        self.is_idle().then(|| self.connected_at.max(Duration::from_secs_f64(self.service_start_s)))
+    }
+
     /// Whether the peer would queue another request.
     pub(crate) fn has_credit(&self) -> bool {
         self.outstanding_count < MAX_OUTSTANDING_REQUESTS

@@ -35,6 +35,9 @@ const MAX_PENDING_DIAL_COUNT: usize = 480;
 /// refused handshake costs the uplink that joiners wait for (journal/inbound-slots.md).
 const REFUSALS_PER_S: usize = 4;
 
+/// Inbound slots are scarce once the refusals exceed that rate by this many.
+const SCARCITY_REFUSAL_COUNT: usize = 16;
+
 /// Once this many dials are slow, the dials in progress are limited to this many, plus a credit for each connection
 /// opened in `DIAL_CREDIT_TIME`. That is about 2 s of what the host completes. Without the limit, hundreds of
 /// handshakes share too little CPU, all time out and are all repeated (journal/scale-runs.md).
@@ -236,6 +239,12 @@ impl Peering {
             self.start_dial(now, address, actions);
         }
         self.draw_inbound_peers(now, population);
+    }
+
+    /// Whether full peers have lately refused more dials than a network with free slots does.
+    pub(crate) fn are_dials_refused(&mut self, now: Duration) -> bool {
+        self.dialer.refusal_budget.refill(now, REFUSALS_PER_S) + SCARCITY_REFUSAL_COUNT
+            <= MAX_PENDING_DIAL_COUNT
     }
 
     /// Whether a dial or an outbound handshake is in progress and not overdue.

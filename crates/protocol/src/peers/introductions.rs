@@ -11,6 +11,7 @@ use cistern_code::SliceId;
 use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::budget::TokenBucket;
+use super::clients::CLIENT_TIMEOUT;
 use super::connections::Connection;
 use super::standing::{MAX_OFFER_COUNT, Side};
 use super::{Peering, send_message};
@@ -34,9 +35,6 @@ const MAX_REQUESTS_PER_ROUND: usize = 8;
 const REPLACEMENT_INTERVAL: Duration = Duration::from_secs(60);
 /// The delay of an introducer's next request doubles with every second one that gave no peer, up to 2^this seconds.
 const MAX_BACKOFF_EXPONENT: u32 = 9;
-
-/// A joiner keeps its slot for this long after its introduction, and after each request for history.
-pub(super) const CLIENT_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The transport's timeout, for which an attempt holds its socket.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -129,13 +127,15 @@ impl Introductions {
         count_operations(&mut self.budget, now)
     }
 
-    /// Allows another attempt at a peer that has exchanged data, since it is no third party.
+    /// Allows another attempt at a peer that has exchanged data, since it is no third party. It also refunds one failed
+    /// attempt, since about every second simultaneous open fails.
     pub(super) fn handle_closed(&mut self, connection: &Connection) {
         if connection.info.is_introduced
             && connection.useful_sequence > 0
             && let Some((&target, _)) = self.find_attempt(connection.info.key, connection.info.address)
         {
             self.attempts.remove(&target);
+            self.budget.refund(TOKENS_PER_OPERATION);
         }
     }
 }
@@ -214,6 +214,7 @@ impl Peering {
         (self.introductions.next_round_at, self.introductions.needs_renewal) = (now + ROUND_INTERVAL, false);
         self.introductions.attempts.retain(|_, attempt| now < attempt.started_at + TARGET_INTERVAL);
         self.trim_introduced_peers(now, actions);
+        self.release_idle_clients(now, actions);
         // Each new peer dials back at once, so a joiner that none of this many has reached need not wait for a verdict.
         let is_unreached =
             self.demand.is_joiner && self.get_outbound_count() >= self.config.idle_outbound_count;

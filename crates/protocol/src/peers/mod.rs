@@ -3,6 +3,7 @@
 mod bans;
 mod book;
 mod budget;
+mod clients;
 mod config;
 mod connections;
 mod dialer;
@@ -65,7 +66,7 @@ use self::connections::ConnectionTable;
 use self::dialer::Dialer;
 use self::exchange::Exchange;
 use self::handshake::sanitize_reason;
-use self::introductions::{CLIENT_TIMEOUT, Introductions};
+use self::introductions::Introductions;
 use self::maintenance::Maintenance;
 use self::reachability::Reachability;
 use crate::wire::event::Actions;
@@ -74,6 +75,9 @@ use crate::wire::message::Control;
 
 /// A record's sequence number is its signer's Unix time, which may be this far ahead of the local clock.
 const MAX_SEQUENCE_SKEW_MS: u64 = 600_000;
+
+/// A peel changes enough in this time for a spent slice to be useful again.
+const RELEASED_REDIAL_DELAY: Duration = Duration::from_secs(30);
 
 /// Peers see outputs of this generator as filter salts, so it must be cryptographic.
 type Random = rand::rngs::StdRng;
@@ -115,7 +119,8 @@ pub(crate) struct Demand {
     pub is_joiner: bool,
     /// Whether the node could serve a further joiner.
     pub has_spare_uplink: bool,
-    /// Whether history fills the uplinks of more drawn peers than can be liars.
+    /// Whether history fills the uplinks of more drawn peers than can be liars, while this node could serve a further
+    /// joiner or is a joiner whose link is not full.
     pub are_peers_loaded: bool,
 }
 
@@ -254,14 +259,6 @@ impl Peering {
         }
     }
 
-    /// Notes that a peer fetches history, so that idle connections are evicted before its own.
-    pub(crate) fn note_client(&mut self, id: ConnectionId) {
-        if let Some(connection) = self.connections.get_mut(id) {
-            connection.useful_sequence = connection.useful_sequence.max(1);
-            connection.client_until = connection.last_activity_at + CLIENT_TIMEOUT;
-        }
-    }
-
     pub(crate) fn set_demand(&mut self, demand: Demand) {
         let previous_target_count = self.get_target_count();
         let was_short = std::mem::replace(&mut self.demand, demand).is_short;
@@ -304,6 +301,14 @@ impl Peering {
     /// Closes the connection of a peer that is slow or not useful. It may be dialed again later.
     pub(crate) fn drop_peer(&mut self, now: Now, id: ConnectionId, reason: &str, actions: &mut Actions) {
         self.close_connection(now.monotonic, id, reason, actions);
+    }
+
+    /// Closes the connection of a peer that has no useful droplet, and prefers other peers for the next dials.
+    pub(crate) fn release_peer(&mut self, now: Now, id: ConnectionId, actions: &mut Actions) {
+        if let Some(address) = self.connections.get(id).and_then(|peer| peer.get_listen_address()) {
+            self.book.update_entry(address, |entry| entry.defer_dial(now.monotonic + RELEASED_REDIAL_DELAY));
+        }
+        self.drop_peer(now, id, "has no useful droplet, and other joiners need its slot", actions);
     }
 
     /// Whether `key` is connected, and this node has itself reached it in the subnet of that connection.
@@ -398,7 +403,8 @@ impl Peering {
         }
         let dial_at = self.dialer.next_round_at.min(self.dialer.next_rotation_at);
         // Any other round of introductions may wait for the next poll.
-        let is_matching = self.demand.is_joiner || self.introductions.needs_renewal;
+        let is_matching =
+            self.demand.is_joiner || self.demand.are_peers_loaded || self.introductions.needs_renewal;
         let round_at = if is_matching { self.introductions.next_round_at } else { Duration::MAX };
         dial_at.min(round_at).min(self.exchange.next_query_at).min(self.maintenance.next_tick_at)
     }

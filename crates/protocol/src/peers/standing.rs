@@ -99,6 +99,8 @@ impl Peering {
     fn renew_side(&mut self, now: Duration, side: Side, port: u16, is_dialable: bool, actions: &mut Actions) {
         let free_count = self.count_free_introduced_slots(now);
         let needed_count = match side {
+            // Only idle holders make offers, and they release the joiners that they cannot help.
+            Side::Joiner if self.demand.is_joiner && self.demand.are_peers_loaded => free_count,
             Side::Joiner if self.demand.is_joiner => self.count_missing_introduced_peers(now),
             Side::Joiner => 0,
             Side::Holder if is_dialable => 0,

@@ -9,6 +9,7 @@ use super::Protocol;
 use super::demand::PeerNeed;
 use crate::durability::ChallengeProgress;
 use crate::durability::coverage::CoverageSnapshot;
+use crate::wire::message::Load;
 
 impl Protocol {
     /// Starts an audit of the sealed `epoch`, or of a random one, as soon as the node fetches no history.
@@ -66,7 +67,7 @@ impl Protocol {
             &self.fetcher,
             &mut self.actions,
             need,
-            self.load.get_load(),
+            self.load.get_load() != Load::Idle,
         );
         self.peering.poll(self.node.now, &mut self.actions);
         self.apply_peer_changes();

@@ -31,8 +31,17 @@ const MIN_REBUILD_OUTBOUND_COUNT: usize = 400;
 const MIN_WINDOW_OUTBOUND_COUNT: usize = 48;
 /// The least number of undialable holders that a rebuild seeks.
 const MIN_REBUILD_INTRODUCED_COUNT: usize = 64;
-/// A holder that has this many headers past its gapless bodies takes no further joiner.
-const MAX_OFFERING_LAG_BLOCK_COUNT: u64 = 5;
+/// A holder that has this many headers past its gapless bodies takes no further joiner. Readiness allows twice as many.
+const MAX_OFFERING_LAG_BLOCK_COUNT: u64 = 10;
+/// Where inbound slots are scarce, a rebuild keeps one outbound connection for this many symbols of an epoch. Those
+/// slices would complete a peel, and spent ones are replaced.
+const SYMBOLS_PER_SCARCE_SLOT: usize = 8;
+/// Slots count as scarce until the holders have not been loaded for this long.
+const SCARCITY_HOLD_TIME: Duration = Duration::from_secs(10);
+/// A peer that gets no request for this long, while the peers limit a rebuild, has no useful droplet.
+const SPENT_PEER_TIMEOUT: Duration = Duration::from_secs(5);
+/// One scarce slot in this many is released in each interval.
+const SLOTS_PER_RELEASE: usize = 64;
 /// A rebuild keeps this many connections for each peer that is sending, so that it can leave out the slow ones.
 const CONNECTIONS_PER_SENDER: u64 = 3;
 /// Each connection beyond the least needs this many droplets that remain to be fetched. It costs about as many
@@ -48,6 +57,8 @@ pub(crate) enum PeerNeed {
     Lagging,
     /// Clients for an idle uplink, while history fills those of its peers.
     Relaying,
+    /// The old bodies that remain after a rebuild, for which other joiners compete.
+    CatchingUp,
     /// A newer tip or a raw body that the current peers lack.
     Searching,
     /// Enough dialed peers for a conclusive draw of successors, which count only while they are connected.
@@ -66,6 +77,10 @@ impl PeerNeed {
         matches!(self, Self::DrawingSuccessors { .. } | Self::Checking { .. } | Self::Rebuilding { .. })
     }
 
+    pub(crate) fn is_joining(self) -> bool {
+        matches!(self, Self::Rebuilding { .. } | Self::CatchingUp)
+    }
+
     fn is_following(self) -> bool {
         matches!(self, Self::Following | Self::Visiting | Self::Lagging | Self::Relaying)
     }
@@ -78,6 +93,8 @@ pub(crate) struct PeerDemand {
     /// The most connections that the current rebuild could use.
     rebuild_outbound_count: usize,
     rebuild_introduced_count: usize,
+    /// Until this time, the rebuild competes with other joiners for inbound slots.
+    scarce_until: Duration,
 }
 
 impl PeerDemand {
@@ -92,14 +109,30 @@ impl PeerDemand {
         fetcher: &Fetcher,
         actions: &mut Actions,
         need: PeerNeed,
-        load: Load,
+        is_uplink_full: bool,
     ) {
         if node.local.get_first_missing_height() + MIN_LAG_BLOCK_COUNT <= node.local.get_next_height()
             && need.is_following()
         {
             self.lagging_until = node.get_time() + LAG_HOLD_TIME;
         }
+        let (now, is_joiner) = (node.get_time(), need.is_joining());
+        let has_spare_uplink = !is_uplink_full
+            && node.local.get_next_height()
+                < node.local.get_first_missing_height() + MAX_OFFERING_LAG_BLOCK_COUNT;
+        let are_peers_loaded = if is_joiner { !fetcher.requests.is_link_limited() } else { has_spare_uplink }
+            && are_drawn_peers_loaded(fetcher);
+        // Liars can refuse a dial, but are too few to feign the load.
+        if is_joiner && are_peers_loaded && (now < self.scarce_until || peering.are_dials_refused(now)) {
+            self.scarce_until = now + SCARCITY_HOLD_TIME;
+        }
+        let are_slots_scarce = is_joiner && now < self.scarce_until;
         self.rebuild_outbound_count = match need {
+            PeerNeed::Rebuilding { is_from_window: false, .. } if are_slots_scarce => {
+                (usize::from(node.config.coding.symbol_count) / SYMBOLS_PER_SCARCE_SLOT)
+                    .clamp(MIN_WINDOW_OUTBOUND_COUNT, MIN_REBUILD_OUTBOUND_COUNT)
+            }
+            PeerNeed::Rebuilding { .. } if are_slots_scarce => MIN_WINDOW_OUTBOUND_COUNT,
             PeerNeed::Rebuilding { epoch, is_from_window, .. } => {
                 let min_count =
                     if is_from_window { MIN_WINDOW_OUTBOUND_COUNT } else { MIN_REBUILD_OUTBOUND_COUNT };
@@ -111,6 +144,7 @@ impl PeerDemand {
             PeerNeed::Following | PeerNeed::Visiting => (0, false),
             PeerNeed::Lagging => (SEARCH_OUTBOUND_COUNT, false),
             PeerNeed::Relaying => (RELAY_OUTBOUND_COUNT, false),
+            PeerNeed::CatchingUp => (MIN_WINDOW_OUTBOUND_COUNT, false),
             PeerNeed::Searching => (SEARCH_OUTBOUND_COUNT, true),
             // Two further peers outweigh each one that has not answered.
             PeerNeed::DrawingSuccessors { absent_count } => (
@@ -120,7 +154,6 @@ impl PeerDemand {
             PeerNeed::Checking { .. } => (get_checked_holder_count(&node.config.coding), true),
             PeerNeed::Rebuilding { is_stalled, .. } => (self.rebuild_outbound_count, is_stalled),
         };
-        let is_joiner = matches!(need, PeerNeed::Rebuilding { .. });
         self.rebuild_introduced_count = if is_joiner {
             (CONNECTIONS_PER_SENDER as usize * count_senders(node, fetcher, |peer| peer.info.is_introduced))
                 .max(self.rebuild_introduced_count)
@@ -129,16 +162,13 @@ impl PeerDemand {
             0
         };
         let lagging_count = if self.is_lagging(node) { SEARCH_OUTBOUND_COUNT } else { 0 };
-        let has_spare_uplink = load == Load::Idle
-            && node.local.get_next_height()
-                < node.local.get_first_missing_height() + MAX_OFFERING_LAG_BLOCK_COUNT;
         peering.set_demand(Demand {
             outbound_count,
             introduced_count: self.rebuild_introduced_count.max(lagging_count),
             is_short,
             is_joiner,
             has_spare_uplink,
-            are_peers_loaded: has_spare_uplink && are_drawn_peers_loaded(fetcher),
+            are_peers_loaded,
         });
         if need.is_following() || node.get_time() < self.replace_at {
             return;
@@ -153,6 +183,9 @@ impl PeerDemand {
             {
                 peering.drop_peer(node.now, connection, reason, actions);
             }
+        }
+        if are_slots_scarce && !is_short {
+            return release_spent_peers(node, peering, fetcher, actions);
         }
         // Where joiners fill the servers, a substitute would only take from another joiner, and cost two handshakes.
         if is_joiner && !is_short && fetcher.peers.are_loaded() {
@@ -199,6 +232,22 @@ impl PeerDemand {
     }
 }
 
+/// Closes the outbound connections that have been idle longest, so that other joiners get their slots and this node
+/// gets other slices.
+fn release_spent_peers(node: &NodeState, peering: &mut Peering, fetcher: &Fetcher, actions: &mut Actions) {
+    let (now, target_count) = (node.get_time(), peering.get_target_count());
+    let release_count = (peering.get_outbound_count() + target_count.div_ceil(SLOTS_PER_RELEASE))
+        .saturating_sub(target_count);
+    let idle = (fetcher.peers.iter())
+        .filter(|&(id, peer)| peer.info.is_outbound && peering.is_releasable(now, id))
+        .filter_map(|(id, peer)| Some((peer.get_idle_start()?, id)));
+    let mut spent = Vec::from_iter(idle.filter(|&(idle_start, _)| now >= idle_start + SPENT_PEER_TIMEOUT));
+    spent.sort_unstable();
+    for (_, connection) in spent.into_iter().take(release_count) {
+        peering.release_peer(node.now, connection, actions);
+    }
+}
+
 /// The link's window admits more senders only while they raise the rate, so the connections follow the senders.
 /// Where joiners fill the servers, a further connection would only take from another joiner.
 fn count_useful_connections(
@@ -223,8 +272,9 @@ fn count_senders(node: &NodeState, fetcher: &Fetcher, is_counted: impl Fn(&Peer)
     senders.filter(|(_, peer)| is_counted(peer)).count()
 }
 
-fn are_drawn_peers_loaded(fetcher: &Fetcher) -> bool {
-    let outbound = fetcher.peers.iter().filter(|(_, peer)| peer.info.is_outbound);
+/// Other joiners do not count, since they never announce `Serving`.
+pub(super) fn are_drawn_peers_loaded(fetcher: &Fetcher) -> bool {
+    let outbound = fetcher.peers.iter().filter(|(_, peer)| peer.info.is_outbound && !peer.is_syncing());
     3 * outbound.clone().filter(|(_, peer)| peer.announcement.load == Load::Serving).count()
         > outbound.count()
 }

@@ -1,5 +1,7 @@
 //! Routes each event to the component that it concerns.
 
+use std::ops::Range;
+
 use cistern_code::Buffer;
 
 use super::Protocol;
@@ -183,9 +185,15 @@ impl Protocol {
                 }
                 // After a seal every node dials hundreds of holders, which must not evict a joiner.
                 let is_syncing = fetcher.peers.get(connection).is_some_and(|peer| peer.is_syncing());
-                if (is_syncing || matches!(request, Request::Droplet { .. } | Request::ProvenDroplet { .. }))
-                    && !id.is_background()
-                {
+                let is_history = match request {
+                    Request::Droplet { .. } | Request::ProvenDroplet { .. } => true,
+                    Request::BodyPiece { height, .. }
+                    | Request::Bodies { heights: Range { start: height, .. } } => {
+                        !node.local.is_new_height(height)
+                    }
+                    _ => false,
+                };
+                if (is_syncing || is_history) && !id.is_background() {
                     peering.note_client(connection);
                 }
                 if let Some(peer) = fetcher.peers.get(connection) {

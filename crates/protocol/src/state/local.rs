@@ -191,6 +191,11 @@ impl LocalChain {
         2 * self.count_missing_bodies(epoch) <= heights.end - heights.start
     }
 
+    /// Whether `height` is among the newest `MAX_NEW_BLOCK_COUNT`, or above them.
+    pub(crate) fn is_new_height(&self, height: u64) -> bool {
+        height >= self.get_next_height().saturating_sub(MAX_NEW_BLOCK_COUNT)
+    }
+
     /// Whether the node has most bodies of `epoch`, and the others are among the newest blocks.
     pub(crate) fn lacks_only_new_bodies(&self, epoch: u64) -> bool {
         let first_gap = self.inventory.raw_heights.gaps(&self.get_heights(epoch)).next();

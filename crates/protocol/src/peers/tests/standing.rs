@@ -1,13 +1,14 @@
 //! Standing requests, a follower's sockets, and what liars can cause by them. No packet leaves the process.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use super::introductions::{create_network, inject_message, list_introduced};
 use super::network::{Network, create_address};
 use crate::peers::Demand;
-use crate::wire::ids::PeerKey;
+use crate::wire::ids::{Now, PeerKey};
 use crate::wire::peering_message::{Introduction, PeeringMessage, STANDING_REQUESTS_CAPABILITY};
 
 const INTRODUCER_COUNT: usize = 12;
@@ -169,4 +170,71 @@ fn full_joiner_admits_the_holders_that_it_has_requested() {
     let peers = network.nodes[joiner].peers.values();
     let holder_count = peers.filter(|peer| holders.contains(&(peer.slice as usize))).count();
     assert!(holder_count >= 8, "{holder_count}");
+}
+
+/// Returns the distinct joiners that a holder meets in 60 s. Those that are connected after 10 s keep requesting history if
+/// `are_clients_active`, and all others request only headers, once in 10 s.
+fn count_met_joiners(demand: Demand, are_clients_active: bool) -> usize {
+    let mut network = create_holders(1, |_| FOLLOWER);
+    let joiners = Vec::from_iter((0..150).map(|_| add_joiner(&mut network, false)));
+    joiners.iter().for_each(|&joiner| suppress_ordinary_requests(&mut network, joiner));
+    network.nodes[INTRODUCER_COUNT].peering.set_demand(demand);
+    let mut met_slices = BTreeSet::new();
+    for elapsed_s in 0..60 {
+        network.run_for_s(1);
+        let node = &mut network.nodes[INTRODUCER_COUNT];
+        for (&id, peer) in node.peers.iter().filter(|(_, peer)| peer.slice as usize >= joiners[0]) {
+            met_slices.insert(peer.slice);
+            if elapsed_s % 10 == 0 {
+                node.peering.note_activity(Now { monotonic: network.time, unix_ms: 0 }, id);
+                node.peering.note_client(id);
+            }
+            node.peering.renew_clients(network.time, are_clients_active.then_some(id).into_iter());
+        }
+        assert!(node.peering.connections.iter().count() <= 64);
+    }
+    met_slices.len()
+}
+
+#[test]
+fn idle_holder_replaces_its_idle_clients_while_its_peers_are_loaded() {
+    let demand = Demand { are_peers_loaded: true, ..HOLDER };
+    let met_count = count_met_joiners(demand, false);
+    assert!(met_count >= 120, "{met_count}");
+    assert!(count_met_joiners(demand, true) <= 50);
+    assert!(count_met_joiners(HOLDER, false) <= 50);
+}
+
+#[test]
+fn joiner_among_loaded_peers_accepts_every_idle_holder() {
+    let mut network = create_holders(100, |_| HOLDER);
+    let joiner = add_joiner(&mut network, false);
+    network.nodes[joiner].peering.set_demand(Demand {
+        introduced_count: 30,
+        are_peers_loaded: true,
+        ..JOINER
+    });
+    suppress_ordinary_requests(&mut network, joiner);
+    network.run_for_s(30);
+    assert!(list_introduced(&network, joiner).len() >= 95);
+}
+
+#[test]
+fn each_client_refunds_one_failed_attempt() {
+    let mut network = create_holders(1, |_| HOLDER);
+    let joiner = add_joiner(&mut network, false);
+    network.run_for_s(5);
+    network.call_node(INTRODUCER_COUNT, |peering, now, actions| {
+        let introducer = peering.connections.iter().find(|(_, peer)| peer.info.is_outbound).unwrap().0;
+        for address in (1000..1200).map(create_address) {
+            let introduction = Introduction { key: PeerKey([7; 32]), address, is_dialable: true };
+            peering.start_attempt(now.monotonic, introducer, introduction, None, actions);
+        }
+        assert_eq!(peering.introductions.count_allowed_attempts(now.monotonic), 0);
+        let client =
+            peering.connections.iter().find(|(_, peer)| peer.info.slice as usize == joiner).unwrap().0;
+        peering.note_client(client);
+        peering.drop_peer(now, client, "", actions);
+        assert_eq!(peering.introductions.count_allowed_attempts(now.monotonic), 1);
+    });
 }

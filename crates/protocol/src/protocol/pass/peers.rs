@@ -1,7 +1,8 @@
 //! Deriving the node's demand for peers from the work of the other components.
 
 use crate::protocol::Protocol;
-use crate::protocol::demand::PeerNeed;
+use crate::protocol::demand::{PeerNeed, are_drawn_peers_loaded};
+use crate::wire::message::Load;
 
 impl Protocol {
     pub(super) fn review_demand(&mut self) {
@@ -11,13 +12,20 @@ impl Protocol {
             && !self.saver.is_active()
             && self.manifests.join.is_discovery_limited(&self.node);
         self.peering.set_discovery_limited(self.node.now, is_discovery_limited);
+        self.peering.renew_clients(self.node.get_time(), self.serving.iter_bulk_clients());
+        // An uplink that announces `Serving` may still be idle for most of the time.
+        let is_uplink_full = match self.load.get_load() {
+            Load::Idle => false,
+            Load::Serving => self.serving.has_bulk_backlog(),
+            Load::Syncing => true,
+        };
         self.demand.poll(
             &self.node,
             &mut self.peering,
             &self.fetcher,
             &mut self.actions,
             need,
-            self.load.get_load(),
+            is_uplink_full,
         );
     }
 
@@ -42,6 +50,12 @@ impl Protocol {
                 is_peer_limited: may_replace_peers && self.rebuild.is_peer_limited,
                 is_from_window: self.needs.window.epochs.contains(&epoch),
             }
+        } else if self.peer_need.is_joining()
+            && !node.local.is_new_height(node.local.get_first_missing_height())
+            && !self.missing_watch.is_stalled()
+            && are_drawn_peers_loaded(fetcher)
+        {
+            PeerNeed::CatchingUp
         } else if let Some(epoch) =
             find_partial_epoch().or_else(|| self.certificates.find_backlog_epoch(node))
             && (has_sockets_for_audit || self.coverage.get_epoch(node).is_none())

@@ -8,3 +8,4 @@ mod pool;
 mod reads;
 mod rebuild;
 mod slice_copy;
+mod slots;
