@@ -8,7 +8,7 @@
   of those epochs. It must also announce as many certificates as the node has shards of, and have stopped fetching them.
 - **Rejected:** handing over the same droplets, which a successor can verify only by fetching their symbols. That is what minting does. Requiring them in
   any unsaved network: with enough droplets no node mints, so the drain would never end.
-- **Cost:** such a drain waits for the successor's audit and repairs. Its droplets are others, and are not read back. A node mints only with
+- **Cost:** such a drain waits for the successor's audit and repairs. Its droplets are others, which the node [computes to check them](drain_trusts_successor_claims.md). A node mints only with
   some probability: with 82 nodes, one of three successors did so after one audit, and its drain exited 0 within 25 s.
 - **Tests:** `repair_droplets_need_a_successor_that_has_minted_its_own_unless_the_slices_suffice` and
   `successor_of_an_unsaved_slice_must_announce_the_coded_certificates`.

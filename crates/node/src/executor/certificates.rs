@@ -331,6 +331,22 @@ fn parse_items<Item: DeserializeOwned>(
     Ok(items)
 }
 
+/// Returns the pruned heights of `interval` for which `payload` has no shard of a bundle of which the store has one. The
+/// root of the own shard verifies the other.
+pub(super) fn find_unmatched_heights(
+    store: &Store,
+    interval: u64,
+    payload: &[u8],
+) -> Result<HeightMask, StoreError> {
+    let response = postcard::take_from_bytes::<ShardResponse>(payload).ok();
+    let shards = response.map(|(response, _)| response.shards).unwrap_or_default();
+    let roots = Vec::from_iter(shards.iter().map(CertificateShard::compute_root));
+    let record = store.read_interval(interval)?;
+    let matched_shards = record.shards.iter().filter(|shard| roots.contains(&shard.compute_root()));
+    Ok(matched_shards
+        .fold(record.compute_summary().get_pruned_heights(), |heights, shard| heights - shard.heights))
+}
+
 fn find_sample_height(interval: u64, sample_offset: Option<u8>, raw_heights: HeightMask) -> Option<u64> {
     raw_heights.find_next_height(get_interval_heights(interval).start.saturating_add(sample_offset?.into()))
 }
@@ -473,6 +489,24 @@ mod tests {
                 "height {requested_height}: {response:?}"
             );
             assert_eq!(store.get_interval_summary(0).raw_heights.contains(5), is_expected);
+        }
+    }
+
+    #[test]
+    fn only_an_intact_shard_of_the_same_bundle_matches() {
+        let (_directory, _, store, certificate) = create_store();
+        let bundle = CertificateBundle::encode([(5, certificate.clone())].into());
+        store.prune_certificates(0, &bundle).unwrap();
+        let encode_shard = |bundle: &CertificateBundle| {
+            let shards = vec![bundle.create_shard(100)];
+            encode_item(&ShardResponse { raw_heights: HeightMask::from_iter([5]), sample: None, shards })
+        };
+        assert!(find_unmatched_heights(&store, 0, &encode_shard(&bundle)).unwrap().is_empty());
+        let mut damaged = encode_shard(&bundle);
+        *damaged.last_mut().unwrap() ^= 1;
+        let other_bundle = CertificateBundle::encode([(5, certificate.clone()), (6, certificate)].into());
+        for payload in [damaged, encode_shard(&other_bundle), Vec::new()] {
+            assert_eq!(find_unmatched_heights(&store, 0, &payload).unwrap(), HeightMask::from_iter([5]));
         }
     }
 

@@ -339,6 +339,7 @@ fn list_required_data(store: &Store) -> RequiredData {
     RequiredData {
         raw_heights: store.get_required_raw_heights(),
         slice_epochs: store.get_required_slice_epochs(),
+        repair_epochs: store.get_required_repair_epochs(),
         hidden_end_height: if has_hidden_headers { store.count_required_headers() } else { 0 },
     }
 }

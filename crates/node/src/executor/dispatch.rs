@@ -269,12 +269,21 @@ impl Executor {
     }
 
     fn store_repair_droplets(&self, epoch: u64, droplets: Vec<DropletId>, uses_cache: bool) {
-        let ids = droplets.clone();
-        let job = move |context: &Context, symbols: Result<DecodedSymbols, HostError>| {
+        self.spawn_neighbor_job(epoch, droplets.clone(), uses_cache, move |context, symbols| {
             let result =
                 symbols.and_then(|symbols| slices::store_repair_droplets(context, epoch, droplets, &symbols));
             Outcome::RepairDropletsStored { epoch, result: context.finish_job(result) }
-        };
+        });
+    }
+
+    /// Runs `job` on the slice worker, with the symbols of `ids` from the read cache if `uses_cache`, or else from the decoder.
+    pub(super) fn spawn_neighbor_job(
+        &self,
+        epoch: u64,
+        ids: Vec<DropletId>,
+        uses_cache: bool,
+        job: impl FnOnce(&Context, Result<DecodedSymbols, HostError>) -> Outcome + Send + 'static,
+    ) {
         if !uses_cache {
             return self.spawn_symbol_job(epoch, job);
         }

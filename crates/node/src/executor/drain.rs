@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
-use cistern_code::DropletId;
+use bytes::Bytes;
 use cistern_code::certificates::{HeightMask, get_interval};
-use cistern_ledger::Certificate;
+use cistern_code::{DropletId, hash_droplets};
+use cistern_ledger::{Certificate, VerifiedBody};
 use cistern_protocol::{
     ConnectionId, DrainJob, DrainOutcome, DrainResult, LocalError, MAX_BODIES_PER_REQUEST,
     MAX_BODY_BATCH_BYTES, Outcome, PieceLayout, Request,
@@ -12,7 +13,7 @@ use cistern_protocol::{
 use cistern_store::StoreError;
 
 use super::context::Context;
-use super::{Executor, serve};
+use super::{Executor, certificates, pieces, serve};
 
 impl Executor {
     /// Writes the mark in order with submitted blocks, so that none is confirmed after it.
@@ -31,6 +32,17 @@ impl Executor {
     }
 
     pub(super) fn run_drain_job(&self, source: ConnectionId, job: DrainJob) {
+        if let DrainJob::PlanRepairs { epoch, droplets, uses_cache } = job {
+            return self.spawn_neighbor_job(epoch, droplets.clone(), uses_cache, move |context, symbols| {
+                let droplets = symbols.and_then(|symbols| symbols.encode_droplets(droplets, &context.pool));
+                let result = context.finish_job(droplets).map(|droplets| {
+                    let hashes = (droplets.into_iter())
+                        .map(|droplet| (droplet.get_id(), droplet.len() as u64, hash_droplets(&[droplet])));
+                    DrainResult::PlannedRepairs(epoch, hashes.collect())
+                });
+                Outcome::Drain(DrainOutcome { source, result })
+            });
+        }
         self.context.spawn_task(&self.serve_worker, move |context| {
             let result = match job {
                 DrainJob::Plan(heights) => context.finish_job(plan_requests(context, heights)),
@@ -40,6 +52,13 @@ impl Executor {
                     });
                     DrainResult::PlannedSlice(epoch, requests.collect())
                 }),
+                DrainJob::PlanRepairs { .. } => unreachable!("it runs on the slice worker"),
+                DrainJob::CheckHash(request, payload, hash) => {
+                    Ok(DrainResult::Checked(request, hash_droplets(&[payload]) == hash))
+                }
+                DrainJob::CheckShards(interval, payload) => (context
+                    .finish_job(certificates::find_unmatched_heights(&context.store, interval, &payload)))
+                .map(|heights| DrainResult::CheckedShards(interval, heights)),
                 DrainJob::Check(request, payload) => (context
                     .finish_job(check_response(context, &request, &payload)))
                 .map(|is_correct| DrainResult::Checked(request, is_correct)),
@@ -73,11 +92,33 @@ fn plan_requests(context: &Context, heights: Range<u64>) -> Result<DrainResult, 
     Ok(DrainResult::Planned(heights.clone(), vec![(Request::Bodies { heights }, byte_count)]))
 }
 
+/// Verifies bodies that the store lacks against their headers. A successor sends those in place of repair droplets.
+fn verify_bodies(context: &Context, request: &Request, mut payload: &[u8]) -> Result<bool, StoreError> {
+    Ok(match *request {
+        Request::BodyPiece { height, index } => pieces::is_true_piece(
+            context,
+            &context.store.read_headers(height..height + 1)?[0],
+            index,
+            payload,
+        ),
+        Request::Bodies { ref heights } => {
+            context.store.read_headers(heights.clone())?.iter().all(|header| {
+                payload.split_off(..header.body_length as usize).is_some_and(|body| {
+                    VerifiedBody::verify(&*context.genesis.ledger, header, Bytes::copy_from_slice(body))
+                        .is_ok()
+                })
+            })
+        }
+        _ => false,
+    })
+}
+
 fn check_response(context: &Context, request: &Request, mut payload: &[u8]) -> Result<bool, StoreError> {
     let &Request::Certificates { interval, heights } = request else {
-        return Ok(
-            serve::read_response(context, request.clone())?.is_some_and(|expected| *expected == *payload)
-        );
+        return match serve::read_response(context, request.clone())? {
+            Some(expected) => Ok(*expected == *payload),
+            None => verify_bodies(context, request, payload),
+        };
     };
     // A block can have several valid certificates, so they are verified and not compared.
     let mut certificates = Vec::new();

@@ -56,6 +56,12 @@ fn verify_payload(
     context.genesis.ledger.verify_range(header, range, data, proof)
 }
 
+/// Returns whether `payload` is the piece `index` of the body of `header`, with its proof.
+pub(super) fn is_true_piece(context: &Context, header: &Header, index: u8, payload: &[u8]) -> bool {
+    locate_piece(context, header, index)
+        .is_some_and(|(_, range)| verify_payload(context, header, range, payload).is_ok())
+}
+
 /// The further pieces of a partial body are verified against the header of the previous one.
 fn read_piece_header(context: &Context, height: u64) -> Result<Header, StoreError> {
     let is_partial = context.pieces.partial_bodies.lock().contains_key(&height);

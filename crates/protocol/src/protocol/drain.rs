@@ -13,6 +13,7 @@ impl Protocol {
         self.peering.set_leaving(self.node.now, is_leaving, &mut self.actions);
         if !is_leaving {
             self.drain = None;
+            self.coverage.repairer.set_check(None);
             self.node.proofs.end_drain_evidence();
         }
         self.limit_sync_heights();
@@ -59,6 +60,9 @@ impl Protocol {
             self.schedule.request_review();
         }
         drain.poll(node, peering, fetcher, actions);
+        if coverage.repairer.set_check(drain.find_repair_check()) {
+            self.schedule.request_review();
+        }
     }
 
     /// How far the drain has come. Only successors that are connected now count.

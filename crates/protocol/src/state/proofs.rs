@@ -16,15 +16,28 @@ const EVIDENCE_LIFETIME: Duration = Duration::from_mins(10);
 /// A whole droplet counts for the challenges that start within this time.
 const DELIVERY_LIFETIME: Duration = Duration::from_mins(10);
 
+/// The epochs for which an audit has found what a leaving node needs beyond an estimate.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct AuditFindings {
+    /// Those that are saved without the copies under manifest keys.
+    pub(crate) encoded_epochs: RangeSet<u64>,
+    /// Those whose slices suffice for a rebuild without such copies and without repair droplets.
+    pub(crate) rebuildable_epochs: RangeSet<u64>,
+    /// Those that are saved by holders which also announce the coded certificates.
+    pub(crate) shard_epochs: RangeSet<u64>,
+}
+
 /// What the proofs and audits that began after a drain have found.
 #[derive(Debug, Default)]
 struct DrainEvidence {
     /// The epochs that have had a [`SavedProof`]. An audit counts copies that a stolen manifest key can forge.
     proven_epochs: RangeSet<u64>,
+    /// The same, without removal by a failed audit. Their copies have had the true hashes.
+    compared_epochs: RangeSet<u64>,
     /// When each epoch was last proven or estimated to be saved.
     saved_times: RangeMap<u64, Duration>,
-    /// The epochs whose slices alone sufficed for a rebuild in the last audit, and when that ended.
-    rebuildable_epochs: (RangeSet<u64>, Duration),
+    /// Those of the last audit, and when that ended.
+    findings: (AuditFindings, Duration),
 }
 
 #[derive(Debug, Default)]
@@ -72,6 +85,7 @@ impl Proofs {
     pub(super) fn record_drain_proof(&mut self, now: Duration, epoch: u64) {
         if let Some(evidence) = &mut self.drain_evidence {
             evidence.proven_epochs.insert(epoch..epoch + 1);
+            evidence.compared_epochs.insert(epoch..epoch + 1);
             evidence.saved_times.insert(epoch..epoch + 1, now);
         }
     }
@@ -85,17 +99,26 @@ impl Proofs {
         }
     }
 
-    pub(crate) fn record_rebuildable_epochs(&mut self, now: Duration, epochs: RangeSet<u64>) {
+    pub(crate) fn is_draining(&self) -> bool {
+        self.drain_evidence.is_some()
+    }
+
+    pub(crate) fn record_findings(&mut self, now: Duration, findings: AuditFindings) {
         if let Some(evidence) = &mut self.drain_evidence {
-            evidence.rebuildable_epochs = (epochs, now);
+            evidence.findings = (findings, now);
         }
     }
 
-    /// The epochs that need no repair droplets, by a recent audit during the drain.
-    pub(crate) fn list_rebuildable_epochs(&self, now: Duration) -> RangeSet<u64> {
-        let result = self.drain_evidence.as_ref().map(|evidence| &evidence.rebuildable_epochs);
+    /// Those of a recent audit during the drain.
+    pub(crate) fn get_findings(&self, now: Duration) -> AuditFindings {
+        let result = self.drain_evidence.as_ref().map(|evidence| &evidence.findings);
         let recent = result.filter(|(_, time)| now < *time + EVIDENCE_LIFETIME);
-        recent.map(|(epochs, _)| epochs.clone()).unwrap_or_default()
+        recent.map(|(findings, _)| findings.clone()).unwrap_or_default()
+    }
+
+    /// The epochs of which a proof during the drain has compared the copies with the bodies.
+    pub(crate) fn list_compared_epochs(&self) -> RangeSet<u64> {
+        self.drain_evidence.as_ref().map(|evidence| evidence.compared_epochs.clone()).unwrap_or_default()
     }
 
     /// Discards the proofs so far, which may count holders that have begun to leave since.

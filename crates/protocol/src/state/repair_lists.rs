@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use cistern_code::{DropletId, SLICE_DROPLET_COUNT};
+use cistern_code::{DropletId, SLICE_DROPLET_COUNT, SliceId};
 
 use super::fetcher::Fetcher;
 use super::node::NodeState;
@@ -17,6 +17,7 @@ use crate::wire::message::Request;
 /// The repair droplets that one node mints for an epoch. With its slice they fill the storage cap.
 pub const MAX_REPAIR_DROPLET_COUNT: usize = 3;
 const SLOT_BYTES: usize = size_of::<u32>();
+pub(crate) const MAX_REPAIR_LIST_BYTES: u64 = (MAX_REPAIR_DROPLET_COUNT * SLOT_BYTES) as u64;
 
 /// Returns the response to [`Request::RepairList`] of a node that holds `droplets` of the epoch.
 pub fn encode_repair_list(droplets: impl IntoIterator<Item = DropletId>) -> Vec<u8> {
@@ -46,10 +47,13 @@ pub(crate) fn request_repair_lists(
     epochs: &[u64],
 ) {
     fetcher.repair_lists.0.retain(|epoch, _| epochs.contains(epoch));
-    let max_bytes = (MAX_REPAIR_DROPLET_COUNT * SLOT_BYTES) as u64;
     for &epoch in epochs {
-        let need =
-            Need::new(Requester::RepairLists, Priority::Urgent, Request::RepairList { epoch }, max_bytes);
+        let need = Need::new(
+            Requester::RepairLists,
+            Priority::Urgent,
+            Request::RepairList { epoch },
+            MAX_REPAIR_LIST_BYTES,
+        );
         for source in fetcher.peers.list_connections(|peer| peer.announcement.repair_epochs.contains(&epoch))
         {
             if !fetcher.repair_lists.0.entry(epoch).or_default().contains_key(&source) {
@@ -59,16 +63,21 @@ pub(crate) fn request_repair_lists(
     }
 }
 
-/// Stores a response. It is only a claim, so malformed parts are ignored.
+/// Stores a response.
 pub(crate) fn store_repair_list(fetcher: &mut Fetcher, pending: &PendingRequest, payload: &[u8]) {
     let Request::RepairList { epoch } = pending.request else { return };
     let lists = fetcher.repair_lists.0.get_mut(&epoch);
     let Some((lists, peer)) = lists.zip(fetcher.peers.get(pending.connection)) else { return };
-    let list = lists.entry(pending.connection).or_default();
+    lists.insert(pending.connection, parse_repair_list(peer.announcement.slice, payload));
+}
+
+/// A list is only a claim, so malformed parts are ignored.
+pub(crate) fn parse_repair_list(slice: SliceId, payload: &[u8]) -> Vec<DropletId> {
     let slots = payload.as_chunks::<SLOT_BYTES>().0.iter().copied().map(u32::from_le_bytes);
-    *list = (slots.filter(|&slot| slot >= SLICE_DROPLET_COUNT).take(MAX_REPAIR_DROPLET_COUNT))
-        .map(|slot| DropletId { slice: peer.announcement.slice, slot })
+    let mut list: Vec<_> = (slots.filter(|&slot| slot >= SLICE_DROPLET_COUNT).take(MAX_REPAIR_DROPLET_COUNT))
+        .map(|slot| DropletId { slice, slot })
         .collect();
     list.sort_unstable();
     list.dedup();
+    list
 }

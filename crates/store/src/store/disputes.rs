@@ -127,7 +127,7 @@ impl Store {
             None => {}
         }
         self.unmark_epochs_saved(epoch..epoch + 1)?;
-        self.repairs.remove_file(epoch)?;
+        self.remove_repair_droplets(epoch)?;
         self.directory.sync_subdirectory(FileKind::Repair)
     }
 

@@ -64,6 +64,7 @@ impl Store {
         let Some(droplet_bytes) = droplets.first().map(|droplet| droplet.len() as u64) else { return Ok(()) };
         let max_bytes = self.read_repair_capacity(epoch)? * droplet_bytes;
         check_size("the set of repair droplets", droplets.len() as u64 * droplet_bytes, max_bytes)?;
+        self.record_repaired_epochs(RangeSet::from_iter(Some(epoch..epoch + 1)))?;
         self.repairs.write_file(epoch, self.get_slice_id(), droplets, &[])
     }
 

@@ -125,7 +125,7 @@ impl Store {
             superblock.saved_epochs.remove(epoch..epoch + 1);
             superblock.verified_epochs.remove(epoch..epoch + 1);
         })?;
-        self.repairs.remove_file(epoch)?;
+        self.remove_repair_droplets(epoch)?;
         self.slices.remove_file(epoch)?;
         self.directory.sync_subdirectory(FileKind::Slice)
     }

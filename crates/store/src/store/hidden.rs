@@ -150,6 +150,7 @@ impl Store {
             .get_verified_epochs()
             .intersection(epochs)
             .try_for_each(|epochs| self.mark_epochs_verified(epochs))?;
+        self.record_repaired_epochs(source.get_required_repair_epochs())?;
         let (raw_heights, mut saved_epochs) = (self.get_raw_heights(), &source.get_saved_epochs() & epochs);
         for epoch in epochs.iter().cloned().flatten() {
             let heights = self.headers.get_epoch_heights(epoch);

@@ -26,6 +26,7 @@ impl Store {
     /// Returns the epochs whose slice is held, is unreadable, or has left a mark.
     pub fn get_required_slice_epochs(&self) -> RangeSet<u64> {
         let mut epochs = &(&self.get_verified_epochs() | &self.get_saved_epochs()) | &self.get_slice_epochs();
+        epochs.extend(self.get_required_repair_epochs());
         let files = self.directory.faults.list_files().into_iter().filter(|id| id.kind == FileKind::Slice);
         epochs.extend(files.map(|id| id.index..id.index + 1));
         truncate_set(epochs, self.get_epoch_count())

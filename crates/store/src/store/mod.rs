@@ -22,6 +22,7 @@ mod proofs;
 mod provisional;
 mod recovery;
 mod refusals;
+mod repaired_epochs;
 mod schedule;
 mod stale_slices;
 mod statements;
@@ -80,6 +81,7 @@ pub struct Store {
     drafts: ManifestFiles,
     key_manifests: ManifestFiles,
     key_copies: key_manifests::KeyCopies,
+    repaired_epochs: repaired_epochs::RepairedEpochs,
     statements: statements::Statements,
     verified_bundles: bundle_roots::VerifiedBundles,
     /// The epochs whose manifest this process has verified against the stored headers.
@@ -249,6 +251,7 @@ impl Store {
             drafts: ManifestFiles::open(&directory, FileKind::ManifestDraft),
             key_manifests: ManifestFiles::open(&directory, FileKind::KeyManifest),
             key_copies: Default::default(),
+            repaired_epochs: Default::default(),
             verified_bundles: Default::default(),
             statements: Default::default(),
             directory,
@@ -275,6 +278,7 @@ impl Store {
             _directory_lock: directory_lock,
         };
         store.load_requirements()?;
+        store.load_repaired_epochs()?;
         let is_earlier_version = old_records.as_ref().is_some_and(|records| records.is_earlier_version);
         if let Some(records) = old_records {
             store.derive_requirements(&records)?;

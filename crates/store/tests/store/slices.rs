@@ -194,3 +194,29 @@ fn repair_droplets_fill_the_storage_cap_and_never_exceed_it() {
     assert_eq!(Vec::from_iter(store.get_repair_epochs()), [0..1, 2..3]);
     assert_eq!(store.read_droplet_ids(1).unwrap().len(), 12);
 }
+
+#[test]
+fn repair_droplets_stay_required_while_their_directory_is_hidden() {
+    let mut parameters = build_parameters(32 << 20, 1024);
+    parameters.declarations.certificates = cistern_ledger::CertificateSchedule::from_interval(256).ok();
+    let chain = Chain::with_parameters(&parameters, 2 * 336, 100_000, 256);
+    for is_upgraded in [false, true] {
+        let directory = tempfile::tempdir().unwrap();
+        let options = StoreOptions { slice_id: Some(SLICE_ID), ..Default::default() };
+        let store = Store::open_with(&directory, &chain.genesis, options).unwrap();
+        store.append_headers(&chain.verify_headers(0..2 * 336)).unwrap();
+        let droplets = chain.encode_droplets(1, (0..13).map(|slot| DropletId { slice: SLICE_ID, slot }));
+        store.write_slice(1, &droplets[..12]).unwrap();
+        store.write_repair_droplets(1, &droplets[12..]).unwrap();
+        drop(store);
+        if is_upgraded {
+            fs::remove_file(directory.path().join("blobs/repaired-epochs")).unwrap();
+            Store::open(&directory, &chain.genesis).unwrap();
+        }
+        fs::remove_dir_all(directory.path().join("slices")).unwrap();
+        let store = Store::open(&directory, &chain.genesis).unwrap();
+        assert!(store.get_repair_epochs().is_empty());
+        assert!(store.get_required_repair_epochs().into_iter().flatten().eq([1]), "{is_upgraded}");
+        assert!(store.get_required_slice_epochs().contains(&1), "{is_upgraded}");
+    }
+}

@@ -4,6 +4,7 @@
 //! A soliton droplet verifies once all its neighbors but one are known, and then makes that one known. So a few
 //! plain copies start a peel that passes through one soliton droplet of almost every holder.
 
+mod findings;
 mod visits;
 
 use std::collections::BTreeSet;
@@ -20,6 +21,7 @@ use super::estimate::{LiveHolder, Tallies};
 use super::policy::get_audit_target_count;
 use super::report::{AuditResult, AuditSummary};
 use super::schedule::AuditKind;
+use crate::durability::drain::{are_shards_claimed, list_verified_slices};
 use crate::durability::overlaps::{select_epochs, sum_overlaps};
 use crate::durability::transfer_durations::TransferDurations;
 use crate::fetch::{Need, PendingRequest, Priority, Requester};
@@ -77,8 +79,10 @@ struct Candidate {
     key: PeerKey,
     /// Whether it was known to be a node, and no `rebuild` of release 0.1.0, when it became a candidate.
     is_permanent: bool,
-    /// Whether only manifest keys vouch for its other droplets.
-    is_copy: bool,
+    /// Below this epoch, only manifest keys may vouch for its other droplets.
+    copied_epoch_end: u64,
+    /// Whether it announced as many certificates as this node has shards of.
+    claims_shards: bool,
     holder: Holder,
     /// How it counts if it passes.
     live: LiveHolder,
@@ -115,7 +119,9 @@ pub(super) struct Audit {
     pub(super) raw_epochs: RangeSet<u64>,
     graph: DropletGraph,
     candidates: Vec<Candidate>,
-    /// The slices of the holders that have passed. Other candidates with those are skipped.
+    /// During a drain, the first epoch for which copies under manifest keys do not count, or else `u64::MAX`.
+    drain_epoch: Option<u64>,
+    /// The slices of the holders that have passed, and count toward the target. Other candidates with those are skipped.
     passed_slices: BTreeSet<SliceId>,
     keys: BTreeSet<PeerKey>,
     congested_holders: CongestedHolders,
@@ -153,6 +159,8 @@ impl Audit {
             raw_epochs: RangeSet::new(),
             graph,
             candidates: Vec::new(),
+            drain_epoch: (node.proofs.is_draining())
+                .then(|| list_verified_slices(&node.local).first().map_or(u64::MAX, |epochs| epochs.start)),
             passed_slices: BTreeSet::new(),
             keys: BTreeSet::new(),
             congested_holders: CongestedHolders::default(),
@@ -238,7 +246,13 @@ impl Audit {
                 fetcher.repair_lists.get_droplets(self.epoch, candidate.connection).to_vec();
         } else if candidate.sample == Some(droplet) {
             candidate.state = SampleState::Passed;
-            self.passed_slices.insert(candidate.holder.slice);
+            // Liars that pass, but do not count for a drain, must not end its audit.
+            if self
+                .drain_epoch
+                .is_none_or(|epoch| candidate.copied_epoch_end <= epoch && candidate.claims_shards)
+            {
+                self.passed_slices.insert(candidate.holder.slice);
+            }
             self.has_reached_target = self.has_enough_slices(node, peering, fetcher);
         }
     }
@@ -306,7 +320,8 @@ impl Audit {
                 connection,
                 key: peer.info.key,
                 is_permanent: is_permanent(peering, peer),
-                is_copy: peer.may_have_key_copy(self.epoch),
+                copied_epoch_end: peer.key_claims.copied_epoch_end,
+                claims_shards: are_shards_claimed(&node.local, peer),
                 holder,
                 live,
                 state,
@@ -489,8 +504,7 @@ impl Audit {
         (sum_overlaps(terms, self.epoch_count), counted.map(|(candidate, _)| &candidate.live).collect())
     }
 
-    /// The epochs that are saved by the holders which a challenge would count too. An audit can last hours, in which
-    /// samples accumulate from a network that never has enough holders at one time. One true droplet shows little of a
+    /// The epochs that are saved by the holders which a challenge would count too. One true droplet shows little of a
     /// slice that was copied under manifest keys, so such holders count only if `trusts_keys`.
     pub(super) fn list_saved_epochs(
         &self,
@@ -499,18 +513,30 @@ impl Audit {
         fetcher: &Fetcher,
         trusts_keys: bool,
     ) -> RangeSet<u64> {
+        let is_trusted = |candidate: &Candidate| trusts_keys || candidate.copied_epoch_end <= self.epoch;
+        let tallies = self.count_recent_holders(node, peering, fetcher, is_trusted);
+        select_epochs(&tallies, |tally| tally.get_verdict(&node.config.coding) == Verdict::Saved)
+    }
+
+    /// Counts as verified only the passed candidates that `is_trusted` accepts, and that were connected recently. An audit
+    /// can last hours, in which samples accumulate from a network that never has enough holders at one time.
+    fn count_recent_holders(
+        &self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
+        is_trusted: impl Fn(&Candidate) -> bool,
+    ) -> Tallies {
         let is_recent = |seen_at| node.get_time() <= seen_at + MAX_CHALLENGE_DURATION;
         let (tallies, _) = self.count_holders(node, peering, fetcher, |candidate| {
-            match (
-                candidate.seen_at.is_some_and(is_recent),
-                candidate.is_permanent && (trusts_keys || !candidate.is_copy),
-            ) {
+            match (candidate.seen_at.is_some_and(is_recent), candidate.is_permanent && is_trusted(candidate))
+            {
                 (true, true) => Response::Verified,
                 (true, false) => Response::Claimed,
                 (false, _) => Response::Unconfirmed,
             }
         });
-        select_epochs(&tallies, |tally| tally.get_verdict(&node.config.coding) == Verdict::Saved)
+        tallies
     }
 
     pub(super) fn is_finished(&self, node: &NodeState, peering: &Peering, fetcher: &Fetcher) -> bool {

@@ -30,7 +30,7 @@ pub use crate::state::repair_lists::MAX_REPAIR_DROPLET_COUNT;
 use self::audit::Audit;
 use self::estimate::{Tallies, find_lowest};
 use self::imports::ImportRetention;
-use self::policy::are_slices_sufficient;
+pub(crate) use self::repair::RepairCheck;
 use self::repair::Repairer;
 use self::report::AuditResult;
 use self::schedule::{AuditKind, AuditSchedule, iter_unconfirmed_epochs};
@@ -507,9 +507,10 @@ impl Coverage {
                 node.proofs.estimated_epochs.remove(epoch..epoch + 1);
             }
             self.record_saved_epochs(node, peering, fetcher, actions, audit);
-            let epochs =
-                select_epochs(&result.tallies, |tally| are_slices_sufficient(&coding, tally.verified_count));
-            node.proofs.record_rebuildable_epochs(node.now.monotonic, epochs);
+            if node.proofs.is_draining() {
+                let findings = audit.collect_findings(node, peering, fetcher);
+                node.proofs.record_findings(node.now.monotonic, findings);
+            }
             // The repairs of the last conclusive audit continue. More would add to the load of busy holders.
             if !is_inconclusive {
                 self.repairer.plan_repairs(

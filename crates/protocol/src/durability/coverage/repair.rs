@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use cistern_code::{DropletId, SymbolIndex};
+use cistern_code::{DropletGraph, DropletId, SymbolIndex};
 use rand::RngExt;
 use rangemap::RangeSet;
 
@@ -17,18 +17,42 @@ use crate::peers::{EXTRA_SOCKET_COUNT, Peering, VisitNeeds};
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
 use crate::sync::needs::Needs;
+use crate::wire::drain_job::DrainJob;
 use crate::wire::event::Actions;
+use crate::wire::ids::ConnectionId;
 use crate::wire::job::{Job, LocalError};
 
 /// A rebuild that gains no symbol for this long ends the repairs until the next audit.
 pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// The repair droplets of a successor. A leaving node computes them like its own, and so can verify them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct RepairCheck {
+    pub(crate) source: ConnectionId,
+    pub(crate) epoch: u64,
+    pub(crate) droplets: Vec<DropletId>,
+}
+
 #[derive(Debug)]
 struct Repair {
     epoch: u64,
+    /// The source of the [`RepairCheck`] that it serves. Its droplets are then not stored.
+    checked_source: Option<ConnectionId>,
     droplets: Vec<DropletId>,
     /// The symbols of `droplets`; `None` if peeling cannot reach them, so that the whole epoch is rebuilt.
     symbols: Option<Vec<SymbolIndex>>,
+}
+
+impl Repair {
+    fn new(
+        graph: &DropletGraph,
+        epoch: u64,
+        droplets: Vec<DropletId>,
+        checked_source: Option<ConnectionId>,
+    ) -> Self {
+        let symbols = Some(droplets.iter().flat_map(|&droplet| graph.get_neighbors(droplet)).collect());
+        Self { epoch, checked_source, droplets, symbols }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -41,6 +65,9 @@ pub(crate) struct Repairer {
     first_epoch: u64,
     repair: Option<Repair>,
     is_storing: bool,
+    /// It precedes the queue, and is exempt from the rate limit.
+    check: Option<RepairCheck>,
+    has_check_job: bool,
     /// When the downloads so far are within the rate limit.
     next_start_at: Duration,
 }
@@ -48,7 +75,18 @@ pub(crate) struct Repairer {
 impl Repairer {
     /// The epoch that is being repaired, or else the next one.
     pub(super) fn get_epoch(&self) -> Option<u64> {
-        self.repair.as_ref().map(|repair| repair.epoch).or_else(|| self.find_next_epoch())
+        let epoch = self.repair.as_ref().map(|repair| repair.epoch);
+        epoch.or(self.check.as_ref().map(|check| check.epoch)).or_else(|| self.find_next_epoch())
+    }
+
+    /// Takes the check that a drain awaits, and returns whether it has changed.
+    pub(crate) fn set_check(&mut self, check: Option<RepairCheck>) -> bool {
+        let has_changed = self.check != check;
+        if has_changed {
+            (self.check, self.has_check_job) = (check, false);
+            self.repair.take_if(|repair| repair.checked_source.is_some());
+        }
+        has_changed
     }
 
     fn find_next_epoch(&self) -> Option<u64> {
@@ -147,6 +185,12 @@ impl Repairer {
         fetcher: &mut Fetcher,
         live_holders: &[LiveHolder],
     ) {
+        if let Some(RepairCheck { source, epoch, droplets }) = self.check.clone() {
+            let summary = node.local.get_epoch(epoch).filter(|_| !self.has_check_job);
+            self.repair = summary
+                .map(|summary| Repair::new(&node.create_graph(summary), epoch, droplets, Some(source)));
+            return;
+        }
         if self.is_storing || node.get_time() < self.next_start_at {
             return;
         }
@@ -166,8 +210,8 @@ impl Repairer {
         let live_droplets =
             slices.into_iter().flat_map(DropletId::list_slice).chain(repair_droplets.copied());
         let droplets = select_repair_droplets(&graph, node.slice, live_droplets, &mut fetcher.rng);
-        let symbols = Some(droplets.iter().flat_map(|&droplet| graph.get_neighbors(droplet)).collect());
-        (self.repair, self.next_start_at) = (Some(Repair { epoch, droplets, symbols }), node.get_time());
+        (self.repair, self.next_start_at) =
+            (Some(Repair::new(&graph, epoch, droplets, None)), node.get_time());
     }
 
     /// Mints the repair's droplets once the read cache or a decoder has their symbols.
@@ -184,9 +228,15 @@ impl Repairer {
             reads.sessions.get(&epoch).is_some_and(|session| session.iter_unknown(symbols).next().is_none())
         });
         self.charge_download(node, std::mem::take(&mut reads.repair_bytes));
-        if let Some(Repair { droplets, symbols, .. }) = self.repair.take_if(|_| has_symbols) {
-            actions.run_job(Job::StoreRepairDroplets { epoch, droplets, uses_cache: symbols.is_some() });
-            self.is_storing = true;
+        if let Some(Repair { droplets, symbols, checked_source, .. }) = self.repair.take_if(|_| has_symbols) {
+            let uses_cache = symbols.is_some();
+            if let Some(source) = checked_source {
+                actions.run_job(Job::Drain(source, DrainJob::PlanRepairs { epoch, droplets, uses_cache }));
+                self.has_check_job = true;
+            } else {
+                actions.run_job(Job::StoreRepairDroplets { epoch, droplets, uses_cache });
+                self.is_storing = true;
+            }
         } else if rebuild.get_stall_time(node.get_time(), epoch).is_some_and(|time| time > STALL_TIMEOUT)
             || fetcher.get_local_error(node.get_time()).is_some()
         {

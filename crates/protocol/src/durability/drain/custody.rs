@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use cistern_code::SliceId;
 use cistern_code::certificates::{HeightMask, IntervalSummary, get_interval_heights};
+use cistern_ledger::CHECKPOINT_INTERVAL;
 use rangemap::RangeSet;
 
 use crate::fetch::Peer;
@@ -31,14 +32,29 @@ pub(super) struct Custody {
     pub slice_epochs: RangeSet<u64>,
     /// Those of `slice_epochs` whose slice the store cannot read.
     pub lost_slice_epochs: RangeSet<u64>,
-    /// Those of `slice_epochs` that have repair droplets here, and too few slices for a rebuild without such droplets.
+    /// Those of `slice_epochs` that an audit has found saved only with copies under manifest keys. A proof releases them.
+    pub unproven_epochs: RangeSet<u64>,
+    /// Whether `body_heights` has all bodies of a sealed epoch.
+    has_raw_epoch: bool,
+    /// Those of `slice_epochs` that have had repair droplets here, and too few slices for a rebuild without such droplets.
     pub repair_epochs: RangeSet<u64>,
-    /// The certificates of which the store has only a shard.
-    coded_certificate_count: u64,
+    /// The intervals with certificates of which the store has only a shard, and that no audit has found saved.
+    pub shard_intervals: RangeSet<u64>,
+    /// The sealed epochs in which those begin.
+    shard_epochs: RangeSet<u64>,
     /// The sealed epochs with no trace of a slice. A copied one leaves none if its directory is hidden.
     pub unknown_epochs: RangeSet<u64>,
     /// The epochs of `body_heights` that are in the files of an archive. A drain deletes none, so an audit releases them.
     archived_epochs: RangeSet<u64>,
+}
+
+/// The part of a [`Custody`] that one successor sends back. Its bodies of an epoch replace repair droplets.
+#[derive(Debug, Default)]
+pub(super) struct Share {
+    pub body_heights: RangeSet<u64>,
+    pub slice_epochs: RangeSet<u64>,
+    pub repair_epochs: RangeSet<u64>,
+    pub shard_intervals: RangeSet<u64>,
 }
 
 impl Custody {
@@ -57,11 +73,18 @@ impl Custody {
         );
         let raw_epochs = RangeSet::from_iter(local.iter_contained_epochs(&body_heights));
         let (covered_epochs, required_epochs) = (&raw_epochs | &saved_epochs, list_required_slices(local));
-        let slice_epochs = subtract_ranges(&required_epochs, &covered_epochs);
+        let findings = node.proofs.get_findings(node.get_time());
+        let trusted_epochs = &(&findings.encoded_epochs | &node.proofs.list_compared_epochs()) | &raw_epochs;
+        let unproven_epochs =
+            subtract_ranges(&(&saved_epochs & &list_verified_slices(local)), &trusted_epochs);
+        let slice_epochs = &subtract_ranges(&required_epochs, &covered_epochs) | &unproven_epochs;
+        let shard_intervals = subtract_ranges(
+            &(&local.certificates.pruned_intervals & &list_starting_intervals(Some(0..end_height))),
+            &list_starting_intervals(list_epoch_heights(local, &findings.shard_epochs)),
+        );
         // No peer counts on the slices of an unfinished copy.
         let may_have_slices = local.role != Role::Reader && !node.is_provisional();
         let sealed_epochs = 0..if may_have_slices { local.find_epoch(end_height) } else { 0 };
-        let rebuildable_epochs = node.proofs.list_rebuildable_epochs(node.get_time());
         let intervals = local.certificates.held_intervals.iter().cloned().flatten();
         let certificate_heights = BTreeMap::from_iter(
             (intervals.map(|interval| (interval, local.certificates.get_summary(interval).raw_heights)))
@@ -81,9 +104,15 @@ impl Custody {
             certificate_heights,
             slice: node.slice,
             lost_slice_epochs: subtract_ranges(&slice_epochs, &inventory.slice_epochs),
-            repair_epochs: subtract_ranges(&(&slice_epochs & &inventory.repair_epochs), &rebuildable_epochs),
+            repair_epochs: subtract_ranges(
+                &(&slice_epochs & &list_required_repairs(local)),
+                &findings.rebuildable_epochs,
+            ),
             slice_epochs,
-            coded_certificate_count: local.certificates.status.coded_certificate_count,
+            unproven_epochs,
+            has_raw_epoch: !raw_epochs.is_empty(),
+            shard_epochs: list_interval_epochs(local, &shard_intervals),
+            shard_intervals,
             unknown_epochs: (&covered_epochs | &required_epochs).gaps(&sealed_epochs).collect(),
             archived_epochs: &raw_epochs & &inventory.archived_epochs,
         }
@@ -96,12 +125,29 @@ impl Custody {
             && count_missing(&other.body_heights, &self.body_heights) == 0
             && count_missing(&other.slice_epochs, &self.slice_epochs) == 0
             && count_missing(&other.repair_epochs, &self.repair_epochs) == 0
+            && count_missing(&other.shard_intervals, &self.shard_intervals) == 0
             && count_missing(&other.unknown_epochs, &self.unknown_epochs) == 0
             && other.iter_extended_intervals(self).next().is_none()
     }
 
     pub(super) fn is_empty(&self) -> bool {
         self.end_height == 0 && self.slice_epochs.is_empty()
+    }
+
+    /// Whether only a named successor with the node's slice id can take a part of it.
+    pub(super) fn needs_slice_successor(&self) -> bool {
+        !self.slice_epochs.is_empty() || !self.shard_intervals.is_empty()
+    }
+
+    pub(super) fn is_slice_successor(&self, local: &LocalChain, peer: &Peer) -> bool {
+        self.is_slice_claimed(peer)
+            && self.are_repairs_claimed(local, peer)
+            && (self.shard_intervals.is_empty() || !peer.is_syncing() && are_shards_claimed(local, peer))
+    }
+
+    /// The next of `unproven_epochs` to rebuild. An epoch whose proof fails is stored raw, so at most one may do so.
+    pub(super) fn find_unproven_epoch(&self) -> Option<u64> {
+        self.unproven_epochs.first().map(|epochs| epochs.start).filter(|_| !self.has_raw_epoch)
     }
 
     /// Whether the node can read all of it, and so check what a successor sends back.
@@ -126,7 +172,8 @@ impl Custody {
 
     /// The epochs that an audit may release.
     pub(super) fn list_audited_epochs(&self) -> RangeSet<u64> {
-        &(&self.slice_epochs | &self.unknown_epochs) | &self.archived_epochs
+        let slice_epochs = subtract_ranges(&self.slice_epochs, &self.unproven_epochs);
+        &(&slice_epochs | &self.unknown_epochs) | &(&self.archived_epochs | &self.shard_epochs)
     }
 
     /// Whether `peer` announces the node's slice or the bodies of each of `unknown_epochs`.
@@ -141,10 +188,20 @@ impl Custody {
         is_each_raw(local, &subtract_ranges(&self.repair_epochs, &peer.announcement.repair_epochs), peer)
     }
 
-    /// Whether `peer` announces as many certificates as the node has shards of, and fetches no further ones.
-    pub(super) fn are_shards_claimed(&self, peer: &Peer) -> bool {
-        let min_weight = self.coded_certificate_count * u64::from(IntervalSummary::HEIGHT_WEIGHT);
-        min_weight == 0 || !peer.is_syncing() && peer.announcement.certificate_weight >= min_weight
+    /// What `peer` must send back besides the raw certificates.
+    pub(super) fn list_share(&self, local: &LocalChain, peer: &Peer) -> Share {
+        let share = Share { body_heights: self.body_heights.clone(), ..Share::default() };
+        if !self.is_slice_successor(local, peer) {
+            return share;
+        }
+        let raw_epochs = RangeSet::from_iter(local.iter_contained_epochs(&peer.announcement.raw_heights));
+        Share {
+            body_heights: &share.body_heights
+                | &list_epoch_heights(local, &(&self.repair_epochs & &raw_epochs)),
+            slice_epochs: self.slice_epochs.clone(),
+            repair_epochs: subtract_ranges(&self.repair_epochs, &raw_epochs),
+            shard_intervals: self.shard_intervals.clone(),
+        }
     }
 
     pub(super) fn list_certificates(&self, node: &NodeState, interval: u64) -> HeightMask {
@@ -183,6 +240,39 @@ fn list_epoch_heights(local: &LocalChain, epochs: &RangeSet<u64>) -> RangeSet<u6
     let get_first_height = |epoch| local.get_heights(epoch).start;
     let runs = epochs.iter().map(|epochs| get_first_height(epochs.start)..get_first_height(epochs.end));
     runs.filter(|heights| !heights.is_empty()).collect()
+}
+
+/// The intervals whose first height is among `heights`.
+fn list_starting_intervals(heights: impl IntoIterator<Item = Range<u64>>) -> RangeSet<u64> {
+    let runs = (heights.into_iter())
+        .map(|run| run.start.div_ceil(CHECKPOINT_INTERVAL)..run.end.div_ceil(CHECKPOINT_INTERVAL));
+    runs.filter(|intervals| !intervals.is_empty()).collect()
+}
+
+/// For each run of `intervals`, the sealed epochs from that of its first height through that in which its last interval begins.
+fn list_interval_epochs(local: &LocalChain, intervals: &RangeSet<u64>) -> RangeSet<u64> {
+    let find_epoch = |interval| local.find_epoch(get_interval_heights(interval).start);
+    let runs = (intervals.iter())
+        .map(|run| find_epoch(run.start)..(find_epoch(run.end - 1) + 1).min(local.get_epoch_count()));
+    runs.filter(|epochs| !epochs.is_empty()).collect()
+}
+
+/// Whether `peer` announces as many certificates as the node has shards of.
+pub(in crate::durability) fn are_shards_claimed(local: &LocalChain, peer: &Peer) -> bool {
+    let certificate_count = local.certificates.status.coded_certificate_count;
+    peer.announcement.certificate_weight >= certificate_count * u64::from(IntervalSummary::HEIGHT_WEIGHT)
+}
+
+/// The epochs of which the node has had droplets that rest on no manifest key, and no archive to encode them again.
+/// Copies under those keys do not replace them.
+pub(in crate::durability) fn list_verified_slices(local: &LocalChain) -> RangeSet<u64> {
+    let inventory = local.get_inventory();
+    let copied_epochs = subtract_ranges(&inventory.key_copy_epochs, &list_required_repairs(local));
+    subtract_ranges(&list_required_slices(local), &(&copied_epochs | &inventory.archived_epochs))
+}
+
+fn list_required_repairs(local: &LocalChain) -> RangeSet<u64> {
+    &local.get_inventory().repair_epochs | &local.get_inventory().required.repair_epochs
 }
 
 fn is_each_raw(local: &LocalChain, epochs: &RangeSet<u64>, peer: &Peer) -> bool {

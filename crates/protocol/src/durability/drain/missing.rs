@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use rangemap::RangeSet;
 
 use super::custody::count_missing;
+use super::readback::Remainder;
 use super::{Drain, find_named_peer};
 use crate::peers::Peering;
 use crate::state::fetcher::Fetcher;
@@ -13,13 +14,25 @@ use crate::state::node::NodeState;
 impl Drain {
     pub(crate) fn list_missing(&self, node: &NodeState, peering: &Peering, fetcher: &Fetcher) -> Vec<String> {
         let mut missing = self.describe_losses();
-        missing.extend(self.describe_successors(peering, fetcher));
+        missing.extend(self.describe_successors(node, peering, fetcher));
         let (custody, candidates) = (&self.custody, self.list_candidates(peering, fetcher));
         if self.lacks_slice_successor(node, peering, fetcher) {
             let claimant = candidates
                 .iter()
                 .find(|(_, peer)| !self.successors.is_empty() && custody.is_slice_claimed(peer));
             missing.push(match claimant {
+                None if custody.slice_epochs.is_empty() => format!(
+                    "the node holds only a shard of the certificates of {} intervals that it has not found saved: name a \
+                     --successor that has them with --slice-id {}, or add nodes until they are saved",
+                    count_missing(&custody.shard_intervals, &RangeSet::new()),
+                    custody.slice,
+                ),
+                None if custody.slice_epochs == custody.unproven_epochs => format!(
+                    "{} epochs are saved only with slices that were copied under manifest keys, so the node downloads each \
+                     and checks those copies: wait, or name a --successor that has them with --slice-id {}",
+                    count_missing(&custody.unproven_epochs, &RangeSet::new()),
+                    custody.slice,
+                ),
                 None => format!(
                     "the node holds only a slice of {} epochs that it has not found saved: name a --successor that has them \
                      with --slice-id {}, or add nodes until they are saved",
@@ -72,7 +85,7 @@ impl Drain {
         losses.into_iter().flatten().collect()
     }
 
-    fn describe_successors(&self, peering: &Peering, fetcher: &Fetcher) -> Vec<String> {
+    fn describe_successors(&self, node: &NodeState, peering: &Peering, fetcher: &Fetcher) -> Vec<String> {
         if self.successors.is_empty() {
             let candidates = self.list_candidates(peering, fetcher);
             let mut missing = vec![format!(
@@ -82,7 +95,10 @@ impl Drain {
                 count_missing(&self.custody.certificate_intervals, &RangeSet::new()),
                 candidates.len(),
                 candidates.iter().filter(|(_, peer)| self.claims_custody(peer)).count(),
-                candidates.iter().filter(|(connection, peer)| self.has_passed(*connection, peer)).count(),
+                candidates
+                    .iter()
+                    .filter(|(connection, peer)| self.has_passed(node, *connection, peer))
+                    .count(),
             )];
             let storage_count = candidates
                 .iter()
@@ -103,13 +119,18 @@ impl Drain {
             return missing;
         }
         let describe = |addresses: &Vec<SocketAddr>| {
-            Some(format!("{} {}", addresses.first()?, self.describe_successor(peering, fetcher, addresses)?))
+            Some(format!(
+                "{} {}",
+                addresses.first()?,
+                self.describe_successor(node, peering, fetcher, addresses)?
+            ))
         };
         self.successors.iter().filter_map(describe).collect()
     }
 
     fn describe_successor(
         &self,
+        node: &NodeState,
         peering: &Peering,
         fetcher: &Fetcher,
         addresses: &[SocketAddr],
@@ -135,14 +156,20 @@ impl Drain {
             _ if !self.claims_custody(peer) => {
                 format!("lacks {body_count} bodies and {header_count} headers")
             }
-            Some(readback) if readback.has_passed(&self.custody, peer) => return None,
+            Some(readback) if readback.has_passed(node, &self.custody, peer) => return None,
             Some(readback) => {
-                let (body_count, interval_count) = readback.count_unplanned(&self.custody);
-                let slice_count = readback.count_unplanned_slices(&self.custody, peer);
-                format!(
+                let Remainder { body_count, slice_count, repair_epoch_count, interval_count } =
+                    readback.count_unplanned(node, &self.custody, peer);
+                let text = format!(
                     "has yet to send back {body_count} bodies, {slice_count} slices and {interval_count} intervals of \
                      certificates"
-                )
+                );
+                match repair_epoch_count + readback.listed_repairs.len() as u64 {
+                    0 => text,
+                    count => format!(
+                        "{text}, and the repair droplets of {count} epochs, whose symbols the node must fetch"
+                    ),
+                }
             }
             None => "awaits its challenge".to_owned(),
         })

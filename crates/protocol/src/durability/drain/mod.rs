@@ -22,9 +22,11 @@ use serde::{Deserialize, Serialize};
 use self::audits::AuditTimer;
 pub(crate) use self::custody::find_sync_end_height;
 use self::custody::{Custody, count_missing};
+pub(super) use self::custody::{are_shards_claimed, list_verified_slices};
 pub(crate) use self::handover::list_handover_heights;
 use self::quorum::{is_draw_conclusive, is_majority_of_network};
 use self::readback::Readback;
+use super::coverage::RepairCheck;
 use crate::fetch::{Peer, PendingRequest};
 use crate::peers::Peering;
 use crate::ranges::subtract_ranges;
@@ -66,6 +68,8 @@ pub(crate) struct Drain {
     pub(crate) absent_count: usize,
     /// Whether the node was drained at the last review.
     pub(crate) was_drained: bool,
+    /// Whether a named successor announced the node's slice at the last review.
+    has_slice_successor: bool,
     audit_timer: AuditTimer,
     /// Selects the inbound peers that count in a quorum.
     salt: u64,
@@ -99,10 +103,21 @@ impl Drain {
         self.custody.contains(&Custody::new(node, self.custody.end_height))
     }
 
-    /// A sealed epoch with lost bodies. The node rebuilds it, to prove it saved or else to restore them.
-    pub(crate) fn find_lost_epoch(&self, node: &NodeState) -> Option<u64> {
-        let epoch = node.local.find_epoch(self.custody.lost_heights.first()?.start);
-        (epoch < node.local.get_epoch_count()).then_some(epoch)
+    /// A sealed epoch with lost bodies, or one whose holders have only copies. The node rebuilds it, to prove it saved or
+    /// else to restore its bodies.
+    pub(crate) fn find_rebuilt_epoch(&self, node: &NodeState) -> Option<u64> {
+        let lost_epoch =
+            self.custody.lost_heights.first().map(|heights| node.local.find_epoch(heights.start));
+        (lost_epoch.filter(|&epoch| epoch < node.local.get_epoch_count()))
+            .or(self.custody.find_unproven_epoch().filter(|_| !self.has_slice_successor))
+    }
+
+    /// The first repair droplets that a successor has listed, and that the node has yet to compute.
+    pub(crate) fn find_repair_check(&self) -> Option<RepairCheck> {
+        self.readbacks.iter().find_map(|(&source, readback)| {
+            let (&epoch, droplets) = readback.listed_repairs.first_key_value()?;
+            Some(RepairCheck { source, epoch, droplets: droplets.clone() })
+        })
     }
 
     /// The missing slices that the drain does not need. An unfinished join or a full disk would delay its audits.
@@ -154,6 +169,7 @@ impl Drain {
             self.review_at = now + REVIEW_INTERVAL;
             self.update_custody(node);
             self.dial_successors(node, peering, fetcher, actions);
+            self.has_slice_successor = !self.lacks_slice_successor(node, peering, fetcher);
             self.was_drained = self.is_drained(node, peering, fetcher);
             self.review_draw(node, peering, actions);
         }
@@ -164,7 +180,7 @@ impl Drain {
                 && self.readbacks.get(&connection).is_none_or(|readback| now >= readback.retry_at)
         };
         let may_pass =
-            |connection, peer: &Peer| is_due(connection, peer) || self.has_passed(connection, peer);
+            |connection, peer: &Peer| is_due(connection, peer) || self.has_passed(node, connection, peer);
         let is_challenging =
             !self.is_drained(node, peering, fetcher) && self.has_quorum(node, peering, fetcher, may_pass);
         let mut sources = self.list_candidates(peering, fetcher);
@@ -229,7 +245,7 @@ impl Drain {
     }
 
     fn review_draw(&mut self, node: &NodeState, peering: &mut Peering, actions: &mut Actions) {
-        if !self.successors.is_empty() || !self.custody.is_readable() || !self.custody.slice_epochs.is_empty()
+        if !self.successors.is_empty() || !self.custody.is_readable() || self.custody.needs_slice_successor()
         {
             return;
         }
@@ -284,12 +300,8 @@ impl Drain {
     fn lacks_slice_successor(&self, node: &NodeState, peering: &Peering, fetcher: &Fetcher) -> bool {
         let mut named_peers =
             self.successors.iter().filter_map(|addresses| find_named_peer(peering, fetcher, addresses));
-        !self.custody.slice_epochs.is_empty()
-            && !named_peers.any(|(_, peer)| {
-                self.custody.is_slice_claimed(peer)
-                    && self.custody.are_repairs_claimed(&node.local, peer)
-                    && self.custody.are_shards_claimed(peer)
-            })
+        self.custody.needs_slice_successor()
+            && !named_peers.any(|(_, peer)| self.custody.is_slice_successor(&node.local, peer))
     }
 
     /// A leaving peer is temporary, so two nodes never drain to each other.
@@ -299,17 +311,19 @@ impl Drain {
             && count_missing(&self.custody.body_heights, &peer.announcement.raw_heights) == 0
     }
 
-    fn has_passed(&self, connection: ConnectionId, peer: &Peer) -> bool {
+    fn has_passed(&self, node: &NodeState, connection: ConnectionId, peer: &Peer) -> bool {
         self.claims_custody(peer)
             && self
                 .readbacks
                 .get(&connection)
-                .is_some_and(|readback| readback.has_passed(&self.custody, peer))
+                .is_some_and(|readback| readback.has_passed(node, &self.custody, peer))
     }
 
     pub(crate) fn is_drained(&self, node: &NodeState, peering: &Peering, fetcher: &Fetcher) -> bool {
         self.custody.is_empty()
-            || self.has_quorum(node, peering, fetcher, |connection, peer| self.has_passed(connection, peer))
+            || self.has_quorum(node, peering, fetcher, |connection, peer| {
+                self.has_passed(node, connection, peer)
+            })
     }
 
     /// `payload` is `None` for a refusal.

@@ -1,9 +1,9 @@
 //! The challenge of one successor, which must send the leaving node's data back.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use cistern_code::Buffer;
+use cistern_code::{Buffer, DropletId, SLICE_DROPLET_COUNT};
 use rand::RngExt;
 use rangemap::RangeSet;
 
@@ -12,6 +12,7 @@ use crate::fetch::{Need, Peer, PendingRequest, Priority, Requester};
 use crate::peers::Peering;
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
+use crate::state::repair_lists::{MAX_REPAIR_LIST_BYTES, parse_repair_list};
 use crate::wire::certificate_job::estimate_response_bytes;
 use crate::wire::drain_job::{DrainJob, DrainOutcome, DrainResult};
 use crate::wire::event::Actions;
@@ -27,12 +28,28 @@ const MAX_OPEN_REQUEST_COUNT: usize = 4;
 /// A drawn successor is asked for about this many runs of the bodies, and as many intervals of the certificates.
 const SAMPLE_COUNT: u64 = 8;
 
+/// What a successor has yet to be asked for.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(super) struct Remainder {
+    pub body_count: u64,
+    pub slice_count: u64,
+    pub repair_epoch_count: u64,
+    /// Of raw certificates and of shards.
+    pub interval_count: u64,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Readback {
-    /// The bodies, intervals and slices that have entered `queue`, or that the sample omits.
+    /// The bodies, intervals, slices, repair droplets and shards that have entered `queue`, or that the sample omits.
     planned_heights: RangeSet<u64>,
     planned_intervals: RangeSet<u64>,
     planned_epochs: RangeSet<u64>,
+    planned_repair_epochs: RangeSet<u64>,
+    planned_shard_intervals: RangeSet<u64>,
+    /// The successor's repair droplets by epoch, until the node has computed them. The request for each list stays queued.
+    pub listed_repairs: BTreeMap<u64, Vec<DropletId>>,
+    /// The hash of each queued repair droplet, by epoch and id.
+    repair_hashes: BTreeMap<(u64, DropletId), Vec<u8>>,
     /// The requests that have not passed, each with the size of its response, and its id while it has no verdict.
     queue: VecDeque<(Request, u64, Option<RequestId>)>,
     is_planning: bool,
@@ -54,27 +71,19 @@ impl Readback {
         self.restart_requests(Duration::ZERO);
     }
 
-    pub(super) fn has_passed(&self, custody: &Custody, peer: &Peer) -> bool {
-        self.queue.is_empty()
-            && self.count_unplanned(custody) == (0, 0)
-            && self.count_unplanned_slices(custody, peer) == 0
+    pub(super) fn has_passed(&self, node: &NodeState, custody: &Custody, peer: &Peer) -> bool {
+        self.queue.is_empty() && self.count_unplanned(node, custody, peer) == Remainder::default()
     }
 
-    /// Only a `peer` that claims the slice must send it back.
-    pub(super) fn count_unplanned_slices(&self, custody: &Custody, peer: &Peer) -> u64 {
-        if custody.is_slice_claimed(peer) {
-            count_missing(&custody.slice_epochs, &self.planned_epochs)
-        } else {
-            0
+    pub(super) fn count_unplanned(&self, node: &NodeState, custody: &Custody, peer: &Peer) -> Remainder {
+        let share = custody.list_share(&node.local, peer);
+        Remainder {
+            body_count: count_missing(&share.body_heights, &self.planned_heights),
+            slice_count: count_missing(&share.slice_epochs, &self.planned_epochs),
+            repair_epoch_count: count_missing(&share.repair_epochs, &self.planned_repair_epochs),
+            interval_count: count_missing(&custody.certificate_intervals, &self.planned_intervals)
+                + count_missing(&share.shard_intervals, &self.planned_shard_intervals),
         }
-    }
-
-    /// The numbers of bodies and of intervals of certificates that remain.
-    pub(super) fn count_unplanned(&self, custody: &Custody) -> (u64, u64) {
-        (
-            count_missing(&custody.body_heights, &self.planned_heights),
-            count_missing(&custody.certificate_intervals, &self.planned_intervals),
-        )
     }
 
     /// The custody has gained certificates of `interval`.
@@ -116,28 +125,41 @@ impl Readback {
         source: ConnectionId,
         is_sampled: bool,
     ) {
+        let Some(peer) = fetcher.peers.get(source) else { return };
         // A sample only tests a claim, and only an equal weight claims these certificates.
-        let has_same_certificates = (fetcher.peers.get(source))
-            .is_some_and(|peer| peer.announcement.certificate_weight == node.local.certificates.total_weight);
-        let (intervals, heights) = (&custody.certificate_intervals, &custody.body_heights);
+        let has_same_certificates =
+            peer.announcement.certificate_weight == node.local.certificates.total_weight;
+        let share = custody.list_share(&node.local, peer);
+        let (intervals, heights) = (&custody.certificate_intervals, &share.body_heights);
         if let Some(gap) =
             select_gap(fetcher, intervals, &mut self.planned_intervals, is_sampled && has_same_certificates)
         {
             self.planned_intervals.insert(gap.start..gap.start + 1);
-            let request = Request::Certificates {
-                interval: gap.start,
-                heights: custody.list_certificates(node, gap.start),
-            };
-            self.queue.push_back((request.clone(), estimate_response_bytes(&request), None));
+            let heights = custody.list_certificates(node, gap.start);
+            self.add_certificate_request(Request::Certificates { interval: gap.start, heights });
         } else if let Some(gap) = select_gap(fetcher, heights, &mut self.planned_heights, is_sampled) {
             self.is_planning = true;
             actions.run_job(Job::Drain(source, DrainJob::Plan(gap)));
-        } else if fetcher.peers.get(source).is_some_and(|peer| custody.is_slice_claimed(peer))
-            && let Some(gap) = select_gap(fetcher, &custody.slice_epochs, &mut self.planned_epochs, false)
-        {
+        } else if let Some(gap) = select_gap(fetcher, &share.slice_epochs, &mut self.planned_epochs, false) {
             self.is_planning = true;
             actions.run_job(Job::Drain(source, DrainJob::PlanSlice(gap.start)));
+        } else if let Some(interval) =
+            plan_next_item(&share.shard_intervals, &mut self.planned_shard_intervals)
+        {
+            self.add_certificate_request(create_shard_request(interval));
+        } else if let Some(epoch) = plan_next_item(&share.repair_epochs, &mut self.planned_repair_epochs) {
+            self.queue.push_back((Request::RepairList { epoch }, MAX_REPAIR_LIST_BYTES, None));
         }
+    }
+
+    fn add_certificate_request(&mut self, request: Request) {
+        self.queue.push_back((request.clone(), estimate_response_bytes(&request), None));
+    }
+
+    /// Returns whether `request` was queued.
+    fn remove_request(&mut self, request: &Request) -> bool {
+        let index = self.queue.iter().position(|(queued, ..)| queued == request);
+        index.and_then(|index| self.queue.remove(index)).is_some()
     }
 
     /// `payload` is `None` for a refusal.
@@ -148,12 +170,24 @@ impl Readback {
         pending: &PendingRequest,
         payload: Option<Buffer>,
     ) {
-        match payload {
-            _ if self.queue.iter().all(|(.., id)| *id != Some(pending.id)) => {}
-            Some(payload) => actions
-                .run_job(Job::Drain(pending.connection, DrainJob::Check(pending.request.clone(), payload))),
-            None => self.restart_requests(node.get_time() + RETRY_DELAY),
+        if self.queue.iter().all(|(.., id)| *id != Some(pending.id)) {
+            return;
         }
+        let Some(payload) = payload else { return self.restart_requests(node.get_time() + RETRY_DELAY) };
+        let job = match pending.request.clone() {
+            Request::RepairList { epoch } => {
+                return match parse_repair_list(node.slice, &payload) {
+                    droplets if droplets.is_empty() => self.restart_requests(node.get_time() + RETRY_DELAY),
+                    droplets => _ = self.listed_repairs.entry(epoch).or_insert(droplets),
+                };
+            }
+            Request::CertificateShards { intervals, .. } => DrainJob::CheckShards(intervals.start, payload),
+            request @ Request::Droplet { epoch, droplet } if droplet.slot >= SLICE_DROPLET_COUNT => {
+                DrainJob::CheckHash(request, payload, self.repair_hashes[&(epoch, droplet)].clone())
+            }
+            request => DrainJob::Check(request, payload),
+        };
+        actions.run_job(Job::Drain(pending.connection, job));
     }
 
     pub(super) fn handle_outcome(
@@ -172,7 +206,24 @@ impl Readback {
                 self.planned_epochs.insert(epoch..epoch + 1);
                 self.add_requests(requests);
             }
+            Ok(DrainResult::PlannedRepairs(epoch, droplets)) => {
+                if self.listed_repairs.remove(&epoch).is_some() {
+                    self.remove_request(&Request::RepairList { epoch });
+                    for (droplet, byte_count, hash) in droplets {
+                        self.repair_hashes.insert((epoch, droplet), hash);
+                        self.queue.push_front((Request::Droplet { epoch, droplet }, byte_count, None));
+                    }
+                }
+            }
+            Ok(DrainResult::CheckedShards(interval, heights)) => {
+                if self.remove_request(&create_shard_request(interval)) && !heights.is_empty() {
+                    self.add_certificate_request(Request::Certificates { interval, heights });
+                }
+            }
             Ok(DrainResult::Checked(request, true)) => {
+                if let Request::Droplet { epoch, droplet } = request {
+                    self.repair_hashes.remove(&(epoch, droplet));
+                }
                 self.queue.retain(|(queued, ..)| *queued != request);
                 peering.note_useful(outcome.source);
             }
@@ -192,18 +243,39 @@ impl Readback {
     /// Plans the queued requests anew, since the network may save their data meanwhile.
     fn restart_requests(&mut self, retry_at: Duration) {
         (self.retry_at, self.has_failed) = (retry_at, true);
+        (self.listed_repairs, self.repair_hashes) = Default::default();
         for (request, ..) in self.queue.drain(..) {
             match request {
                 Request::Bodies { heights } => self.planned_heights.remove(heights),
                 Request::BodyPiece { height, .. } => self.planned_heights.remove(height..height + 1),
                 Request::Certificates { interval, .. } => {
-                    self.planned_intervals.remove(interval..interval + 1)
+                    self.planned_intervals.remove(interval..interval + 1);
+                    self.planned_shard_intervals.remove(interval..interval + 1)
                 }
-                Request::Droplet { epoch, .. } => self.planned_epochs.remove(epoch..epoch + 1),
+                Request::CertificateShards { intervals, .. } => {
+                    self.planned_shard_intervals.remove(intervals)
+                }
+                Request::Droplet { epoch, droplet } if droplet.slot < SLICE_DROPLET_COUNT => {
+                    self.planned_epochs.remove(epoch..epoch + 1)
+                }
+                Request::Droplet { epoch, .. } | Request::RepairList { epoch } => {
+                    self.planned_repair_epochs.remove(epoch..epoch + 1)
+                }
                 request => unreachable!("{request:?} is no part of a readback"),
             }
         }
     }
+}
+
+fn create_shard_request(interval: u64) -> Request {
+    Request::CertificateShards { intervals: interval..interval + 1, sample_offset: None }
+}
+
+/// Adds the first item of `required` that `planned` lacks to it, and returns that item.
+fn plan_next_item(required: &RangeSet<u64>, planned: &mut RangeSet<u64>) -> Option<u64> {
+    let item = required.iter().find_map(|run| planned.gaps(run).next())?.start;
+    planned.insert(item..item + 1);
+    Some(item)
 }
 
 /// The first run of `required` that is not `planned`. A sample first marks a random number of items as planned, but

@@ -8,8 +8,8 @@ impl Protocol {
             return self.pruner.discard_read_epoch(&self.node, &mut self.actions, &self.streams);
         }
         let Self { node, peering, fetcher, actions, .. } = self;
-        let lost_epoch = self.drain.as_ref().and_then(|drain| drain.find_lost_epoch(node));
-        let restored_epoch = (lost_epoch.or(self.coverage.imports.epoch))
+        let drained_epoch = self.drain.as_ref().and_then(|drain| drain.find_rebuilt_epoch(node));
+        let restored_epoch = (drained_epoch.or(self.coverage.imports.epoch))
             .filter(|&epoch| self.rebuild.is_complete(epoch) && !node.local.has_all_bodies(epoch));
         let mut epochs = Vec::from_iter(self.rebuild.iter_unproven_partial_epochs(node));
         epochs.extend(restored_epoch.filter(|epoch| !epochs.contains(epoch)));

@@ -26,8 +26,8 @@ impl Protocol {
         self.needs.preemption.update_store_wait(node, fetcher, &self.rebuild, deferred_epochs);
         self.needs.window.select_epochs(node, peering, fetcher, &self.rebuild, deferred_epochs);
         self.coverage.imports.review_epochs(node, &self.rebuild, &mut fetcher.rng);
-        let lost_epoch = self.drain.as_ref().and_then(|drain| drain.find_lost_epoch(node));
-        let restored_epoch = lost_epoch.or(self.coverage.imports.epoch);
+        let drained_epoch = self.drain.as_ref().and_then(|drain| drain.find_rebuilt_epoch(node));
+        let restored_epoch = drained_epoch.or(self.coverage.imports.epoch);
         self.needs.checked_epoch = self.needs.checked_epoch.or(restored_epoch);
         self.needs.update(
             node,

@@ -22,6 +22,9 @@ pub fn start_drain_with_inventory(successor_count: u8, inventory: Inventory) -> 
     let mut network = Network::with_config(1, inventory, |config| {
         config.certificate_schedule = CertificateSchedule::from_interval(1).ok()
     });
+    // A rebuild would else draw another id.
+    network.stored.slice = Some(network.get_status().slice_id);
+    network.restart_node();
     (network.answers_pings, network.dial_failure) = (true, Some(DialFailure::Rejected));
     let addresses =
         (1..=successor_count).map(|index| vec![([127, 1, index, 1], 1000 + u16::from(index)).into()]);

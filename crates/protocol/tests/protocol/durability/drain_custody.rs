@@ -12,12 +12,21 @@ use super::network::*;
 use super::visits::{add_listeners, create_certificate_holder};
 use crate::common::*;
 
+const ONE_CERTIFICATE_WEIGHT: u64 = IntervalSummary::HEIGHT_WEIGHT as u64;
+
 fn describe_missing(network: &Network) -> String {
     network.protocol.get_drain_status().missing.join("; ")
 }
 
 fn set_raw_certificates(network: &mut Network, heights: &[u64]) {
     let summary = IntervalSummary { raw_heights: heights.iter().copied().collect(), ..Default::default() };
+    network
+        .events
+        .push(Event::Outcome(Outcome::Certificate(CertificateOutcome::Changed(vec![(0, summary)]))));
+}
+
+fn set_coded_certificate(network: &mut Network) {
+    let summary = IntervalSummary { coded_heights: HeightMask::from_iter([1]), ..Default::default() };
     network
         .events
         .push(Event::Outcome(Outcome::Certificate(CertificateOutcome::Changed(vec![(0, summary)]))));
@@ -209,6 +218,7 @@ fn repair_droplets_need_a_successor_that_has_minted_its_own_unless_the_slices_su
     for (has_minted, holder_count, expected) in [(false, 0, false), (true, 0, true), (false, 3, true)] {
         let inventory = Inventory { repair_epochs: create_set(0..1), ..create_inventory(0..0) };
         let mut network = start_drain_with_inventory(1, inventory);
+        network.lists_repairs = true;
         let slice = network.get_status().slice_id;
         network.add_holders(slice..slice + 1, Honest).edit_announcements(|announcement| {
             announcement.repair_epochs = create_set(0..u64::from(has_minted))
@@ -221,12 +231,9 @@ fn repair_droplets_need_a_successor_that_has_minted_its_own_unless_the_slices_su
 
 #[test]
 fn successor_of_an_unsaved_slice_must_announce_the_coded_certificates() {
-    for (certificate_weight, expected) in [(0, false), (IntervalSummary::HEIGHT_WEIGHT.into(), true)] {
+    for (certificate_weight, expected) in [(0, false), (ONE_CERTIFICATE_WEIGHT, true)] {
         let mut network = start_drain_with_inventory(1, create_inventory(0..0));
-        let summary = IntervalSummary { coded_heights: HeightMask::from_iter([1]), ..Default::default() };
-        network
-            .events
-            .push(Event::Outcome(Outcome::Certificate(CertificateOutcome::Changed(vec![(0, summary)]))));
+        set_coded_certificate(&mut network);
         let slice = network.get_status().slice_id;
         network
             .add_holders(slice..slice + 1, Honest)
@@ -278,9 +285,121 @@ fn leaving_peer_that_offers_many_parts_does_not_block_the_part_of_another() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: copies under manifest keys release a slice")]
-fn copies_under_manifest_keys_release_no_slice() {
+fn copies_under_manifest_keys_release_an_encoded_slice_only_after_a_proof() {
+    for (behavior, expected) in [(ForgedCopy, false), (Honest, true)] {
+        let mut network = start_drain_with_inventory(1, create_inventory(0..0));
+        let is_drained = is_drained_after(network.add_copiers(100..112, behavior), 30);
+        assert_eq!(is_drained, expected, "{behavior:?}: {}", describe_missing(&network));
+        assert!(!network.hashing_times.is_empty(), "{behavior:?}");
+    }
+}
+
+#[test]
+fn forged_copies_make_a_leaving_node_store_only_one_epoch_raw() {
+    let mut network = Network::new(5, Inventory { slice_epochs: create_set(0..5), ..Inventory::default() });
+    network.answers_pings = true;
+    network.protocol.start_drain(vec![vec![([127, 1, 1, 1], 1001).into()]]);
+    let tip = create_stored_state(10, Inventory::default()).tip;
+    network.add_copiers(100..112, ForgedCopy).edit_announcements(|announcement| announcement.tip = tip);
+    assert!(!network.run_for(120).protocol.get_drain_status().is_drained);
+    assert_eq!(network.inventory.raw_heights, create_set(0..2));
+}
+
+#[test]
+fn holders_that_declare_copies_or_no_shards_do_not_end_the_audit_of_a_drain() {
     let mut network = start_drain_with_inventory(1, create_inventory(0..0));
-    let is_drained = is_drained_after(network.add_copiers(100..112, Honest), 30);
-    assert!(!is_drained, "known issue: copies under manifest keys release a slice");
+    set_coded_certificate(&mut network);
+    // These liars are sampled first.
+    network.add_copiers(100..106, Honest).add_holders(106..112, Honest);
+    network.edit_announcements(|announcement| announcement.load = Load::Serving);
+    network.add_holders(112..124, Honest).edit_announcements(|announcement| {
+        announcement.certificate_weight = u64::from(announcement.load == Load::Idle) * ONE_CERTIFICATE_WEIGHT;
+    });
+    assert!(is_drained_after(&mut network, 30), "{}", describe_missing(&network));
+    assert_eq!(network.hashing_times, []);
+}
+
+#[test]
+#[should_panic(expected = "known issue: copies under manifest keys release a copied slice")]
+fn copies_under_manifest_keys_release_no_copied_slice() {
+    let inventory = Inventory { key_copy_epochs: create_set(0..1), ..create_inventory(0..0) };
+    let mut network = start_drain_with_inventory(1, inventory);
+    let is_drained = is_drained_after(network.add_copiers(100..112, ForgedCopy), 30);
+    assert!(!is_drained, "known issue: copies under manifest keys release a copied slice");
+}
+
+#[test]
+fn hidden_repair_droplets_need_a_successor() {
+    let required = Box::new(RequiredData { repair_epochs: create_set(0..1), ..Default::default() });
+    let mut network = start_drain_with_inventory(1, Inventory { required, ..create_inventory(0..0) });
+    let slice = network.get_status().slice_id;
+    assert!(!is_drained_after(network.add_holders(slice..slice + 1, Honest), 30));
+    assert!(describe_missing(&network).contains("lacks repair droplets of 1 epochs"));
+}
+
+#[test]
+fn successor_must_send_back_true_repair_droplets() {
+    for behavior in [&Honest, &Corrupt, &Busy, &WithholdsEpoch(0)] {
+        let inventory = Inventory { repair_epochs: create_set(0..1), ..create_inventory(0..0) };
+        let mut network = start_drain_with_inventory(1, inventory);
+        network.lists_repairs = true;
+        let slice = network.get_status().slice_id;
+        (network.add_holders(slice..slice + 1, OnlySlice(behavior)))
+            .edit_announcements(|announcement| announcement.repair_epochs = create_set(0..1));
+        let is_drained = is_drained_after(&mut network, 60);
+        assert_eq!(is_drained, *behavior == Honest, "{behavior:?}: {}", describe_missing(&network));
+    }
+}
+
+#[test]
+fn successor_must_send_back_the_bodies_that_replace_repair_droplets() {
+    for behavior in [Honest, WithholdsBodies] {
+        let inventory = Inventory { repair_epochs: create_set(0..1), ..create_inventory(0..0) };
+        let mut network = start_drain_with_inventory(1, inventory);
+        let slice = network.get_status().slice_id;
+        let is_drained = is_drained_after(network.add_raw_holders(slice..slice + 1, behavior), 30);
+        assert_eq!(is_drained, behavior == Honest, "{behavior:?}: {}", describe_missing(&network));
+    }
+}
+
+#[test]
+fn successor_must_send_back_a_shard_or_the_certificates() {
+    for (behavior, expected) in [
+        (Honest, true),
+        (RawCertificates, true),
+        (OnlyDroplets(&Corrupt), false),
+        (OnlyDroplets(&Busy), false),
+    ] {
+        let mut network = start_drain_with_inventory(1, create_inventory(0..0));
+        set_coded_certificate(&mut network);
+        let slice = network.get_status().slice_id;
+        (network.add_holders(slice..slice + 1, behavior))
+            .edit_announcements(|announcement| announcement.certificate_weight = ONE_CERTIFICATE_WEIGHT);
+        assert_eq!(
+            is_drained_after(&mut network, 30),
+            expected,
+            "{behavior:?}: {}",
+            describe_missing(&network)
+        );
+    }
+}
+
+#[test]
+fn shards_stay_in_the_custody_while_the_holders_of_saved_slices_announce_none() {
+    for (certificate_weight, expected) in [(0, false), (ONE_CERTIFICATE_WEIGHT, true)] {
+        let mut network = start_drain_with_inventory(1, create_inventory(0..0));
+        set_coded_certificate(&mut network);
+        (network.add_holders(100..112, Honest))
+            .edit_announcements(|announcement| announcement.certificate_weight = certificate_weight);
+        assert_eq!(is_drained_after(&mut network, 30), expected, "{}", describe_missing(&network));
+        assert_eq!(describe_missing(&network).contains("only a shard of the certificates"), !expected);
+    }
+}
+
+#[test]
+fn shards_stay_in_the_custody_of_a_node_with_all_bodies() {
+    let mut network = start_drain(1);
+    set_coded_certificate(&mut network);
+    assert!(!is_drained_after(network.add_raw_holders(100..101, Honest), 30));
+    assert!(describe_missing(&network).contains("only a shard of the certificates"));
 }

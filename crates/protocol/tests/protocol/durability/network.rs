@@ -6,7 +6,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use cistern_code::certificates::{CertificateBundle, IntervalSummary};
-use cistern_code::{DecodeEvent, DropletGraph, DropletId, SolveResult, SymbolIndex};
+use cistern_code::{
+    DecodeEvent, DegreeClass, DropletGraph, DropletId, SLICE_DROPLET_COUNT, SolveResult, SymbolIndex,
+};
 use cistern_protocol::peers::{
     DROPLET_SAMPLES_CAPABILITY, MANIFEST_KEYS_CAPABILITY, PeerRecord, PeeringMessage,
     TEMPORARY_PEERS_CAPABILITY,
@@ -46,6 +48,12 @@ pub enum Behavior {
     ForgedCopy,
     /// It answers a request for a whole droplet with that behavior, and all others honestly.
     OnlySamples(&'static Behavior),
+    /// It answers a request for a repair droplet with that behavior, and all others honestly.
+    OnlySlice(&'static Behavior),
+    /// It answers a request for shards or certificates with that behavior, and all others honestly.
+    OnlyDroplets(&'static Behavior),
+    /// It has certificates raw, and no shard.
+    RawCertificates,
 }
 
 pub struct Network {
@@ -71,6 +79,8 @@ pub struct Network {
     pub last_announcement: Announcement,
     /// Otherwise the node drops a peer that has sent nothing for 40 s.
     pub answers_pings: bool,
+    /// Whether each list of repair droplets has one. Otherwise it is empty.
+    pub lists_repairs: bool,
     /// How long a check of samples takes.
     pub check_delay: Duration,
     /// When each check of samples with droplet hashes started.
@@ -159,6 +169,7 @@ impl Network {
             disk_epochs: Vec::new(),
             last_announcement: Announcement::default(),
             answers_pings: false,
+            lists_repairs: false,
             check_delay: Duration::ZERO,
             hashing_times: Vec::new(),
             slice_choices: Vec::new(),
@@ -390,6 +401,14 @@ impl Network {
         let create_refusal = |refusal| Message::Control(Control::Refuse { id, refusal });
         let behavior = match self.behaviors[&connection] {
             Behavior::OnlySamples(&behavior) if matches!(request, Request::Droplet { .. }) => behavior,
+            Behavior::OnlySlice(&behavior) if matches!(request, Request::Droplet { droplet, .. } if droplet.slot >= SLICE_DROPLET_COUNT) => {
+                behavior
+            }
+            Behavior::OnlyDroplets(&behavior)
+                if matches!(request, Request::CertificateShards { .. } | Request::Certificates { .. }) =>
+            {
+                behavior
+            }
             behavior => behavior,
         };
         if matches!(behavior, Behavior::Dripping | Behavior::Slow) {
@@ -405,6 +424,13 @@ impl Network {
             (Behavior::Corrupt, _) => (STEP, create_data(1)),
             (Behavior::ForgedCopy, _) => {
                 (STEP, create_data(matches!(request, Request::DropletSample { .. }).into()))
+            }
+            (Behavior::RawCertificates, _) => {
+                (STEP, create_data(matches!(request, Request::CertificateShards { .. }).into()))
+            }
+            (_, Request::RepairList { .. }) if self.lists_repairs => {
+                let droplet = DropletId::new_repair(0, 0, DegreeClass::Soliton, 0);
+                (STEP, Message::Data { id, payload: encode_repair_list([droplet]).into() })
             }
             (Behavior::Busy, _) => (STEP, create_refusal(Refusal::Busy { retry_after_ms: 0 })),
             (Behavior::Loaded, _) if id.is_background() => {
@@ -422,7 +448,9 @@ impl Network {
                 | Behavior::Loaded
                 | Behavior::WithholdsBodies
                 | Behavior::WithholdsEpoch(_)
-                | Behavior::OnlySamples(_),
+                | Behavior::OnlySamples(_)
+                | Behavior::OnlySlice(_)
+                | Behavior::OnlyDroplets(_),
                 _,
             ) => (STEP, create_data(0)),
         };
@@ -466,7 +494,17 @@ impl Network {
                             .map(|droplet| (Request::Droplet { epoch, droplet }, SYMBOL_BYTES));
                         DrainResult::PlannedSlice(epoch, requests.collect())
                     }
-                    DrainJob::Check(request, payload) => DrainResult::Checked(request, payload[0] == 0),
+                    DrainJob::PlanRepairs { epoch, droplets, .. } => DrainResult::PlannedRepairs(
+                        epoch,
+                        droplets.into_iter().map(|droplet| (droplet, SYMBOL_BYTES, Vec::new())).collect(),
+                    ),
+                    DrainJob::CheckShards(interval, payload) => DrainResult::CheckedShards(
+                        interval,
+                        (payload[0] != 0).then_some(1).into_iter().collect(),
+                    ),
+                    DrainJob::Check(request, payload) | DrainJob::CheckHash(request, payload, _) => {
+                        DrainResult::Checked(request, payload[0] == 0)
+                    }
                 });
                 Outcome::Drain(DrainOutcome { source, result })
             }
