@@ -8,8 +8,10 @@
 - **Fix:** a node asks for no sample, and counts no droplet or shard, while a peer's tip is being compared. Beside a conflicting peer, it also waits with those
   whose tip is above its own. `verify` compares each announced tip with its headers, and with a pin first syncs all headers of the peers.
 - **Rejected:** counting only peers whose tip has matched. On a live chain a peer is often one block ahead during its short visit, and the tour would lose it.
-- **What remains:** `verify` cannot judge a tip above the kept branch's, so the nodes of an abandoned branch count while that is the longer one. So they do
-  for an archive that ends below the fork, if the genesis file lacks the pin.
+- **A longer abandoned branch** still counted, since no header can judge a tip above the kept branch's. With a pin, `verify` now asks such a peer for its
+  header at the pin, and passes its announcement on only then. That is one more round trip for each of those connections.
+- **What remains:** if the genesis file lacks the pin, nothing says which branch is abandoned, and a peer whose tip is above the checked headers counts.
 - **Cost:** a peer whose tip is not among the newest waits for one read of the store. With a pin, `verify --archive` downloads the later headers, and waits one `--timeout-s` on a halted chain.
-- **Tests:** `a_holder_whose_tip_differs_from_the_held_chain_does_not_count`, `holders_on_another_branch_do_not_save_the_common_epochs`;
+- **Tests:** `a_holder_whose_tip_differs_from_the_held_chain_does_not_count`, `holders_on_another_branch_do_not_save_the_common_epochs`,
+  `holders_on_a_longer_branch_count_only_if_it_has_the_pin`;
   `checks/regressions/abandoned_holders_count.py`.

@@ -164,3 +164,18 @@ fn holders_on_another_branch_do_not_save_the_common_epochs() {
     run_command(&workspace, &format!("{verify} archive"), 0, "");
     run_command(&workspace, &format!("{verify} kept"), 3, "needs 3 distinct slices, and peers claim 0");
 }
+
+#[test]
+fn holders_on_a_longer_branch_count_only_if_it_has_the_pin() {
+    const PIN_HEIGHT: u64 = 769;
+    let (workspace, nodes) = start_network();
+    let shorter_chain = TestChain::with_coding(0, PIN_HEIGHT + 1, workspace.chain.get_genesis().coding);
+    let genesis = String::from_utf8(workspace.read_file("genesis.toml")).unwrap();
+    for (chain, exit_code, cause) in [(&shorter_chain, 3, "and peers claim 0"), (&workspace.chain, 0, "")] {
+        let pin = format!("pin = '{PIN_HEIGHT}:{}'", chain.get_header(PIN_HEIGHT).id);
+        workspace.write_file("genesis.toml", format!("{pin}\n{genesis}"));
+        workspace.write_file("kept", chain.encode_records(0..PIN_HEIGHT + 1));
+        let verify = format!("verify --config config.toml --peer {} --timeout-s 3", nodes[0].listen_address);
+        run_command(&workspace, &format!("{verify} --archive kept"), exit_code, cause);
+    }
+}

@@ -6,8 +6,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use cistern_code::Buffer;
 use cistern_ledger::{
-    BlockId, ChainCursor, ChainError, HeaderBatch, VerifiedBody, VerifiedHeaders, allows_handovers,
-    verify_batch,
+    BlockId, ChainCursor, ChainError, Header, HeaderBatch, Ledger, VerifiedBody, VerifiedHeaders,
+    allows_handovers, verify_batch,
 };
 use cistern_protocol::MAX_HEADERS_PER_REQUEST;
 use cistern_store::StoreError;
@@ -155,6 +155,11 @@ fn check_no_fork(context: &Context, batch: &HeaderBatch) -> Result<(), BlockErro
         }
         Branch::New => BlockError::Malformed(describe_difference(batch)),
     })
+}
+
+/// Returns the first header of a response to `Request::Headers`, without verifying it.
+pub(crate) fn decode_first_header(ledger: &dyn Ledger, payload: &[u8]) -> Option<Header> {
+    decode_header_batch(payload).ok()?.0.expand_headers(ledger).ok()?.into_iter().next()
 }
 
 /// Checks the counts first, since a header or a certificate takes many times more memory than payload bytes.

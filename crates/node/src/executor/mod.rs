@@ -59,6 +59,7 @@ use cistern_store::Store;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
+pub(crate) use self::chain::decode_first_header;
 use self::context::Context;
 pub use self::context::load_stored_state;
 pub(crate) use self::context::read_free_bytes;

@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use cistern_code::{BufferPool, EpochLayout};
 use cistern_protocol::{
-    Action, ChallengeProgress, ConnectionId, Control, Event, Job, JoinState, Message, Outcome, Protocol,
-    Refusal, Sample, StoredState,
+    Action, ChallengeProgress, ConnectionId, Event, Job, Outcome, Protocol, Refusal, Sample, StoredState,
 };
 use cistern_store::Store;
 use rustc_hash::FxHashMap;
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::sleep;
 
+use super::branches::BranchFilter;
 use super::tracker::Tracker;
 use super::{CheckError, Shortfall};
 use crate::clock::read_clocks;
@@ -38,6 +38,7 @@ pub(super) struct Challenger<'a> {
     pub(super) protocol: Protocol,
     transport: Transport,
     seed_lookups: JoinSet<Event>,
+    branch_filter: BranchFilter,
 }
 
 impl<'a> Challenger<'a> {
@@ -50,7 +51,14 @@ impl<'a> Challenger<'a> {
             config.create_protocol_config(secret_key, transport.get_listen_address(), socket_limits);
         (protocol_config.peering.listen, protocol_config.peering.advertise) = (None, None);
         let protocol = Protocol::new(read_clocks(0), protocol_config, StoredState::default());
-        Ok(Self { config, store, protocol, transport, seed_lookups: JoinSet::new() })
+        Ok(Self {
+            config,
+            store,
+            protocol,
+            transport,
+            seed_lookups: JoinSet::new(),
+            branch_filter: BranchFilter::default(),
+        })
     }
 
     /// Challenges the holders of `epochs` until `tracker` has all as saved, or gives up on them.
@@ -157,25 +165,14 @@ impl<'a> Challenger<'a> {
 
     pub(super) async fn wait_for_events(&mut self, timeout: Duration) -> Vec<Event> {
         yield_now().await;
-        let mut events = tokio::select! {
+        let events = tokio::select! {
             events = poll_fn(|context| self.transport.poll_events(context)) => events,
             Some(event) = self.seed_lookups.join_next() => event.into_iter().collect(),
             () = sleep(timeout) => Vec::new(),
         };
-        events.iter_mut().for_each(|event| discount_other_branch(self.store, event));
-        events
-    }
-}
-
-/// Removes the holdings from an announcement whose tip `store` contradicts: the directories of an abandoned branch will be
-/// deleted. The state machine has no headers, and so cannot compare tips itself.
-fn discount_other_branch(store: &Store, event: &mut Event) {
-    if let Event::Received { message: Message::Control(Control::Announce(announcement)), .. } = event
-        && let Some(tip) = announcement.tip
-        && store.read_block_id(tip.height).is_ok_and(|id| id.is_some_and(|id| id != tip.id))
-    {
-        (announcement.slice_epochs, announcement.raw_heights) = Default::default();
-        announcement.join_state = JoinState::Provisional;
+        let Self { config, store, transport, branch_filter, .. } = self;
+        let filter_event = |event| branch_filter.filter_event(&config.genesis, store, transport, event);
+        events.into_iter().filter_map(filter_event).collect()
     }
 }
 

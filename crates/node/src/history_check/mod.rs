@@ -2,13 +2,14 @@
 //!
 //! | Samples are checked against | Used for | Download for each epoch |
 //! | --- | --- | --- |
-//! | An archive's bodies | [`check_archive`] | 256 bytes from each holder |
+//! | An archive's bodies | [`check_archive`] | 256 bytes and a whole droplet from each holder |
 //! | The epoch's manifest | [`check_network`] | 1.7 KB from each holder |
 //! | The headers, by an audit | [`check_network`], where the manifest gives no proof | A third of the epoch |
 //!
-//! In the first two, each holder also sends one whole droplet every 10 minutes.
+//! In the second, each holder also sends one whole droplet every 10 minutes.
 
 mod archive;
+mod branches;
 mod certificates;
 mod challenger;
 mod network;

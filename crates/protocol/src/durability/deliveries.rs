@@ -2,6 +2,7 @@
 //!
 //! A sample shows that a holder has its slice, but no rebuild sends that request. So a holder also has to answer the one
 //! that a rebuild sends. That costs a thousand samples, so one such *delivery* counts for the challenges of all epochs.
+//! Only the check of an archive, whose deletion nothing can undo, asks for one of each epoch.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -28,7 +29,10 @@ const MIN_BUFFER_BYTES: u64 = 4 << 20;
 /// After its timeout, a transfer no longer keeps other holders waiting. Its droplet still counts if it arrives.
 const MIN_TRANSFER_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The latest request to one holder.
+/// A holder, and the [scope](Challenge::get_delivery_scope) of its delivery.
+type DeliveryKey = (PeerKey, Option<u64>);
+
+/// The latest request for one delivery.
 #[derive(Debug)]
 struct Attempt {
     epoch: u64,
@@ -46,10 +50,10 @@ struct Delivery {
 
 #[derive(Debug, Default)]
 pub(super) struct Deliveries {
-    attempts: BTreeMap<PeerKey, Attempt>,
-    unchecked: BTreeMap<PeerKey, Delivery>,
+    attempts: BTreeMap<DeliveryKey, Attempt>,
+    unchecked: BTreeMap<DeliveryKey, Delivery>,
     /// The senders of the droplets that the running job of each epoch checks, in the order of its verdicts.
-    job_senders: BTreeMap<u64, Vec<PeerKey>>,
+    job_senders: BTreeMap<u64, Vec<DeliveryKey>>,
     durations: TransferDurations,
     first_requested_at: Option<Duration>,
     /// The holders whose first request waits for its turn or is on time. Their visits must not end.
@@ -78,7 +82,8 @@ impl Deliveries {
     }
 
     pub(super) fn needs_droplet(&self, node: &NodeState, challenge: &Challenge, key: PeerKey) -> bool {
-        !self.unchecked.contains_key(&key) && !challenge.has_delivery(node, key)
+        !self.unchecked.contains_key(&(key, challenge.get_delivery_scope()))
+            && !challenge.has_delivery(node, key)
     }
 
     /// Asks the holders that have sent a sample for one of `challenges`, each for the droplet of that sample. The first
@@ -88,15 +93,22 @@ impl Deliveries {
         node: &NodeState,
         fetcher: &mut Fetcher,
         actions: &mut Actions,
-        challenges: impl Iterator<Item = &'a Challenge> + Clone,
+        challenges: impl Iterator<Item = &'a Challenge>,
     ) {
         let now = node.get_time();
         let elapsed = now - self.first_requested_at.unwrap_or(now);
         let timeout = self.durations.get_timeout(elapsed).max(MIN_TRANSFER_TIMEOUT);
         let (mut transfer_count, mut due_requests) = (0, Vec::new());
         (self.awaited_connections, self.is_buffer_full) = Default::default();
-        for (source, peer) in fetcher.peers.iter() {
-            let (key, attempt) = (peer.info.key, self.attempts.get(&peer.info.key));
+        let challenges = Vec::from_iter(challenges);
+        let groups =
+            challenges.chunk_by(|left, right| left.get_delivery_scope() == right.get_delivery_scope());
+        for (group, (source, peer)) in
+            groups.flat_map(|group| std::iter::repeat(group).zip(fetcher.peers.iter()))
+        {
+            let (key, scope) = (peer.info.key, group[0].get_delivery_scope());
+            let attempt = self.attempts.get(&(key, scope));
+            let is_delivery = |claim: &&PendingRequest| matches!(claim.request, Request::Droplet { epoch, .. } if scope.is_none_or(|scope| scope == epoch));
             let iter_claims = || fetcher.requests.iter_source_claims(Requester::Saving, source..=source);
             let find_droplet = |challenge: &Challenge| {
                 challenge.find_sampled_droplet(source, key).or_else(|| {
@@ -104,13 +116,12 @@ impl Deliveries {
                     claims.find_map(|claim| challenge.find_requested_droplet(&claim.request))
                 })
             };
-            if let Some(claim) = iter_claims().find(|claim| matches!(claim.request, Request::Droplet { .. }))
-            {
+            if let Some(claim) = iter_claims().find(is_delivery) {
                 let attempt =
                     attempt.filter(|attempt| claim.is_live() && now < attempt.requested_at + timeout);
                 transfer_count += usize::from(attempt.is_some());
                 self.awaited_connections.extend(attempt.filter(|attempt| attempt.is_first).map(|_| source));
-            } else if let Some((challenge, droplet)) = (challenges.clone())
+            } else if let Some((challenge, droplet)) = (group.iter())
                 .filter(|challenge| self.needs_droplet(node, challenge, key))
                 .find_map(|challenge| Some((challenge, find_droplet(challenge)?)))
                 && let Some(symbol_bytes) = challenge.symbol_bytes
@@ -119,7 +130,14 @@ impl Deliveries {
             {
                 self.awaited_connections.extend(attempt.is_none().then_some(source));
                 let requested_at = attempt.map(|attempt| attempt.requested_at);
-                due_requests.push((requested_at, source, key, challenge.epoch, droplet, symbol_bytes));
+                due_requests.push((
+                    requested_at,
+                    source,
+                    (key, scope),
+                    challenge.epoch,
+                    droplet,
+                    symbol_bytes,
+                ));
             }
         }
         // A holder that has failed waits for all that were never asked.
@@ -153,14 +171,16 @@ impl Deliveries {
         payload: Buffer,
     ) {
         let (source, key) = (pending.connection, peer.info.key);
+        let delivery_key = (key, challenge.get_delivery_scope());
         if let Request::Droplet { epoch, droplet } = pending.request
             && challenge.find_sampled_droplet(source, key) == Some(droplet)
             && self.needs_droplet(node, challenge, key)
-            && let Some((attempt, symbol_bytes)) = self.attempts.get(&key).zip(challenge.symbol_bytes)
+            && let Some((attempt, symbol_bytes)) =
+                self.attempts.get(&delivery_key).zip(challenge.symbol_bytes)
         {
             self.durations.insert(node.get_time() - attempt.requested_at);
             let sample = Sample { source, droplet, range: 0..symbol_bytes, has_hashes: false, payload };
-            self.unchecked.insert(key, Delivery { epoch, sample: Some(sample) });
+            self.unchecked.insert(delivery_key, Delivery { epoch, sample: Some(sample) });
         }
     }
 
@@ -182,6 +202,6 @@ impl Deliveries {
     pub(super) fn end_job(&mut self, epoch: u64) -> Vec<PeerKey> {
         let senders = self.job_senders.remove(&epoch).unwrap_or_default();
         senders.iter().for_each(|key| _ = self.unchecked.remove(key));
-        senders
+        senders.into_iter().map(|(key, _)| key).collect()
     }
 }

@@ -32,6 +32,8 @@ use crate::wire::message::{MAX_NEW_BLOCK_COUNT, MAX_OUTSTANDING_REQUESTS, Reques
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The samples that a holder queues at once.
 const MAX_CHALLENGE_COUNT: usize = MAX_OUTSTANDING_REQUESTS as usize;
+/// Bounds the droplets of the concurrent challenges that need their own, so that a slow link can fetch them before they expire.
+const MAX_OWN_DELIVERY_BYTES: u64 = 128 << 20;
 /// How long samples wait for those of slower holders. Each check reads the whole raw epoch.
 const SAMPLE_BATCH_DELAY: Duration = Duration::from_secs(2);
 
@@ -315,6 +317,9 @@ impl Saver {
                 blame_false_droplet(node, peering, fetcher, actions, (source, epoch), None, reason);
             }
         }
+        let own_deliveries =
+            self.challenges.get_mut(&epoch).and_then(|challenge| challenge.own_deliveries.as_mut());
+        own_deliveries.into_iter().for_each(|keys| keys.extend(&honest_senders));
         // Those droplets may complete the proofs of the other epochs too.
         let epochs =
             self.challenges.keys().copied().filter(|&other| other == epoch || !honest_senders.is_empty());
@@ -531,7 +536,10 @@ impl Saver {
     ) {
         let (now, rule) = (node.get_time(), node.config.get_saved_rule());
         epochs.retain(|epoch| !self.running_epochs.contains(epoch));
-        epochs.truncate(MAX_CHALLENGE_COUNT - self.challenges.len());
+        // A reader has no archive to delete.
+        let needs_own_deliveries = self.archived_epochs.is_some() && node.config.role != Role::Reader;
+        let max_count = if needs_own_deliveries { count_delivery_epochs(node) } else { MAX_CHALLENGE_COUNT };
+        epochs.truncate(max_count.saturating_sub(self.challenges.len()));
         let mut last_epoch = None;
         for epoch in epochs {
             self.next_epoch = epoch + 1;
@@ -550,7 +558,7 @@ impl Saver {
             }
             self.running_epochs.insert(epoch);
             actions.run_job(Job::LoadSymbolSize(epoch));
-            self.challenges.insert(epoch, Challenge::new(now, epoch));
+            self.challenges.insert(epoch, Challenge::new(now, epoch, needs_own_deliveries));
             last_epoch = last_epoch.max(Some(epoch));
         }
         if last_epoch.is_some()
@@ -559,6 +567,14 @@ impl Saver {
             tour.request_restart(now, peering, last_epoch);
         }
     }
+}
+
+/// The most concurrent challenges if each needs its own deliveries.
+fn count_delivery_epochs(node: &NodeState) -> usize {
+    let coding = &node.config.coding;
+    let delivery_bytes =
+        coding.epoch_bytes / u64::from(coding.symbol_count) * u64::from(coding.min_saved_slices);
+    ((MAX_OWN_DELIVERY_BYTES / delivery_bytes.max(1)) as usize).clamp(1, MAX_CHALLENGE_COUNT)
 }
 
 /// The raw epochs whose slice is stored, and that need a proof now.

@@ -74,18 +74,29 @@ fn one_droplet_of_each_holder_counts_for_all_epochs() {
 #[test]
 fn a_droplet_counts_for_ten_minutes() {
     for (pause_s, is_proof_expected) in [(500, true), (700, false)] {
-        let mut network = Network::with_config(2, Inventory::default(), |config| {
+        let inventory = Inventory { slice_epochs: create_set(0..2), ..create_inventory(0..2) };
+        let mut network = Network::with_config(2, inventory, |config| {
             // A node with a stale tip replaces its peers.
             config.block_interval_ms = 3_600_000
         });
         network.answers_pings = true;
-        network.protocol.challenge_archived_epochs(0..1);
         network.add_holders(0..6, Honest).run_for(pause_s);
         network.behaviors.values_mut().for_each(|behavior| *behavior = OnlySamples(&Busy));
-        network.protocol.challenge_archived_epochs(1..2);
-        let expected_epochs = create_set(0..1 + u64::from(is_proof_expected));
-        assert_eq!(network.run_for(10).inventory.saved_epochs, expected_epochs, "{pause_s}");
+        network.inventory.raw_heights.insert(2..4);
+        network.publish_inventory();
+        let expected_epochs = Vec::from_iter(0..1 + u64::from(is_proof_expected));
+        assert_eq!(network.run_for(10).pruned_epochs, expected_epochs, "{pause_s}");
     }
+}
+
+#[test]
+fn holders_that_withhold_the_droplets_of_one_epoch_do_not_release_it_from_an_archive() {
+    let mut network = Network::new(40, Inventory::default());
+    network.answers_pings = true;
+    network.protocol.challenge_archived_epochs(0..40);
+    network.add_holders(0..3, OnlySamples(&WithholdsEpoch(7))).add_holders(3..8, Honest).run_for(100);
+    assert_eq!(network.inventory.saved_epochs, &create_set(0..7) | &create_set(8..40));
+    assert_eq!(network.add_holders(8..9, Honest).run_for(10).inventory.saved_epochs, create_set(0..40));
 }
 
 #[test]
