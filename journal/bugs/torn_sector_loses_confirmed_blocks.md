@@ -15,6 +15,6 @@
 - **Cost:** two more pages and `fsync` calls for each POST, and one of each for a follower's block
   ([ratios](../write-amplification.md#sector-backups)). A running node keeps 8 KiB for the tip, and 12 KiB for each incomplete log that it has written.
 - **Left:** the repair of an already damaged frame overwrites its neighbors' sectors without a backup, and so does any write on a disk too full
-  for a new backup. A flash device that destroys more than 4 KiB is not covered.
+  for a new backup. A flash device that destroys more than 4 KiB is not covered. `confirmed_bodies_survive_a_destroyed_sector_on_a_full_disk` is expected to fail.
 - **Tests:** `torn_sectors.rs` and `destroyed_sectors_at_any_write_lose_nothing_confirmed`, whose disk fills every sector in flight with random
   bytes; `one_copy_survives_failed_updates_of_two_processes_and_a_power_loss`; `checks/regressions/torn_sector_loses_confirmed_blocks.py`.

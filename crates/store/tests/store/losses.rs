@@ -412,6 +412,19 @@ fn damage_that_the_page_cache_hides_is_repaired_before_a_reboot() {
     }
 }
 
+/// These are the calls that precede the `next_height` of a POST of height 9.
+#[test]
+#[should_panic(expected = "known issue: unread_damage_skipped")]
+fn confirmation_of_a_block_finds_the_damage_of_an_earlier_body() {
+    let chain = Chain::new(10, 100);
+    let file_system = write_chain(&chain);
+    let store = chain.open_store(&file_system);
+    damage_body(&file_system, 3);
+    store.scrub_bodies(9..10, &BufferPool::new()).unwrap();
+    store.sync().and_then(|()| store.probe_directory()).unwrap();
+    assert_eq!(list_lost_heights(&store), [3], "known issue: unread_damage_skipped");
+}
+
 #[test]
 fn first_read_of_a_decayed_body_reports_it_and_returns_no_byte() {
     let (chain, pool) = (Chain::new(10, 100), BufferPool::new());

@@ -84,6 +84,23 @@ fn blocks_survive_destroyed_sectors_also_after_a_kill_and_during_the_recovery() 
 }
 
 #[test]
+#[should_panic(expected = "known issue: torn_sector_loses_confirmed_blocks")]
+fn confirmed_bodies_survive_a_destroyed_sector_on_a_full_disk() {
+    let (chain, file_system) = (create_chain(6, 1500), MemoryFileSystem::default());
+    confirm_blocks(&chain, &chain.open_store(&file_system), 0..5).unwrap();
+    file_system.delete_sector_backups();
+    let store = chain.open_store(&file_system);
+    store.append_headers(&chain.verify_headers(5..6)).and_then(|_| store.sync()).unwrap();
+    file_system.set_faults(Faults { is_full: true, ..Default::default() });
+    // The body needs no new file, but the backup of its sector does.
+    store.write_body(&chain.verify_body(5)).unwrap();
+    let store = chain.open_store(&file_system.copy_after_destructive_power_loss(0.5, 0));
+    _ = store.scrub_epoch(0);
+    let gap = store.get_raw_heights().gaps(&(0..5)).next();
+    assert_eq!(gap, None, "known issue: torn_sector_loses_confirmed_blocks");
+}
+
+#[test]
 fn destroyed_sector_that_is_unreadable_is_written_whole() {
     let (chain, original) = (create_chain(6, 1500), MemoryFileSystem::default());
     let store = chain.open_store(&original);

@@ -1,6 +1,6 @@
 //! Which epochs audits mark as saved, and what those marks permit.
 
-use cistern_protocol::{Inventory, SliceChoice};
+use cistern_protocol::{ConnectionId, Event, Inventory, SliceChoice};
 
 use super::network::Behavior::*;
 use super::network::*;
@@ -65,6 +65,17 @@ fn saved_height_ends_before_an_epoch_that_an_audit_finds_at_risk() {
     assert_eq!(network.run_for(120).get_status().saved_height, Some(BLOCKS_PER_EPOCH - 1));
     network.add_holders(10..20, Honest).protocol.request_audit(Some(1));
     assert_eq!(network.run_for(120).get_status().saved_height, Some(3 * BLOCKS_PER_EPOCH - 1));
+}
+
+#[test]
+#[should_panic(expected = "known issue: saved_height outlives its holders until an audit")]
+fn saved_height_falls_within_ten_minutes_once_the_holders_have_left() {
+    let mut network = create_importer(1);
+    network.add_holders(0..10, Honest).protocol.request_audit(Some(0));
+    assert_eq!(network.run_for(30).get_status().saved_height, Some(BLOCKS_PER_EPOCH - 1));
+    network.events.extend((3..=10).map(|index| Event::Disconnected(ConnectionId(index))));
+    let saved_height = network.run_for(600).get_status().saved_height;
+    assert_eq!(saved_height, None, "known issue: saved_height outlives its holders until an audit");
 }
 
 #[test]
