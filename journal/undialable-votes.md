@@ -42,7 +42,7 @@ A drawn peer that has left looks like one whose visit has ended, so its vote las
 
 Inbound liars in more subnets than a node has other peers now make it unready for the time of a draw, where 16 unanimous drawn clocks overruled them
 before. The draw has about 1.5 visits an hour for each such subnet, and up to 2,000 if a third of the dialable peers lie too. A node with under a quarter of
-later clocks dials as before.
+later clocks dials as before. Beside a third of fast clocks, a simulated correct node made 84 dials in 180 s, against 81.
 
 ## The storage role
 

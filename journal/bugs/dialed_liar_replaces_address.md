@@ -6,6 +6,7 @@
 - **Fix:** both rules count [drawn peers](../drawn-peers.md). Undialable peers are never drawn, so fewer than six drawn ones also
   [yield to 60% of all](../undialable-votes.md#the-advertised-address).
 - **Cost:** inbound liars with 60% of its subnets can set the address of a node that has fewer than six drawn peers.
-- **Left:** six dialable liars still set the address of a seed that has fewer dialable honest peers.
+- **Left:** six dialable liars still set the address of a seed that has fewer dialable honest peers
+  (`six_dialed_liars_do_not_replace_the_address_of_a_seed_with_undialable_peers`, an expected failure).
 - **Tests:** `one_dialed_liar_does_not_replace_the_address_of_a_seed`, `one_dialed_liar_does_not_replace_the_address_of_a_seed_with_undialable_peers`,
   `inbound_liars_do_not_replace_the_address_that_the_outbound_peers_observe`, `checks/regressions/dialed_liar_replaces_address.py`.

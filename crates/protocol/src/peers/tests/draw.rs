@@ -54,12 +54,18 @@ fn falsify_observations(network: &mut Network, liar: usize) {
 
 #[test]
 fn one_dialed_liar_does_not_replace_the_address_of_a_seed() {
-    check_address_of_seed(true);
+    check_address_of_seed(true, 1);
 }
 
 #[test]
 fn one_dialed_liar_does_not_replace_the_address_of_a_seed_with_undialable_peers() {
-    check_address_of_seed(false);
+    check_address_of_seed(false, 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: dialed_liars_replace_address")]
+fn six_dialed_liars_do_not_replace_the_address_of_a_seed_with_undialable_peers() {
+    check_address_of_seed(false, 6);
 }
 
 #[test]
@@ -83,26 +89,28 @@ fn inbound_liars_do_not_replace_the_address_that_the_outbound_peers_observe() {
     assert!(count_inbound_peers(&network, index).1 >= 30);
 }
 
-fn check_address_of_seed(are_peers_dialable: bool) {
+fn check_address_of_seed(are_peers_dialable: bool, liar_count: usize) {
     let mut network = Network::default();
     network.add_custom_node(create_address(0), Vec::new(), &[], |config| {
         config.listen = Some(SocketAddr::from(([0; 16], 7000)));
     });
-    for _ in 0..11 {
+    for _ in 0..11 * liar_count {
         let index = network.add_node(&[0]);
         network.nodes[index].accepts_inbound = are_peers_dialable;
     }
     network.run_for_s(10);
-    let liar = network.add_node(&[1]);
-    falsify_observations(&mut network, liar);
-    network.call_node(0, |peering, now, actions| {
-        peering.start_dial(now.monotonic, create_address(liar), actions)
-    });
+    for _ in 0..liar_count {
+        let liar = network.add_node(&[1]);
+        falsify_observations(&mut network, liar);
+        network.call_node(0, |peering, now, actions| {
+            peering.start_dial(now.monotonic, create_address(liar), actions)
+        });
+    }
     // This is longer than an inbound connection proves the seed dialable.
     for _ in 0..20 {
         network.run_for_s(60);
         assert!(network.nodes[0].peers.values().any(|peer| peer.is_outbound));
         let addresses = network.nodes[0].peering.get_status().advertised_addresses;
-        assert_eq!(addresses, [create_address(0)]);
+        assert_eq!(addresses, [create_address(0)], "known issue: dialed_liars_replace_address");
     }
 }
