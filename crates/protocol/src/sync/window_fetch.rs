@@ -3,7 +3,9 @@
 //!
 //! Any one peer has all of such an epoch, where a peel needs over a hundred slices.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use rand::RngExt;
 use rangemap::RangeSet;
@@ -11,7 +13,6 @@ use rangemap::RangeSet;
 use crate::fetch::Peer;
 use crate::history::rebuild::Rebuild;
 use crate::peers::Peering;
-use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
 use crate::state::holders::is_drawn;
 use crate::state::node::NodeState;
@@ -21,16 +22,47 @@ use crate::witnesses::Votes;
 /// The part of an idle decode budget that holds requested and incomplete bodies, and its limit.
 const DECODE_BUDGET_DIVISOR: u64 = 4;
 const MAX_BODY_BYTES: u64 = 128 << 20;
+/// A former tail is fetched as droplets once it gains less than one body for this many new blocks, over the interval.
+/// Liars that are most of the drawn peers could else supply it just fast enough not to stall.
+const MAX_BLOCKS_PER_BODY: u32 = 4;
+const MIN_RATE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Default)]
 pub(crate) struct WindowFetch {
     pub(crate) epochs: RangeSet<u64>,
+    /// The epochs of which peers supplied bodies before the seal. Each sealed one has the time of the last check of its
+    /// rate, and the number of its missing bodies then.
+    tail_epochs: BTreeMap<u64, Option<(Duration, u64)>>,
     /// The fetch starts at this height, so that joiners hold different bodies and can serve each other.
     first_height: Option<u64>,
 }
 
 impl WindowFetch {
-    /// Selects the epochs that fit in this node's window or are partly raw, and that too many of its drawn peers offer
+    /// Records whether peers supply the tail, and forgets the former tails that are finished or too slow.
+    ///
+    /// Offers alone do not show that a partly raw epoch is unsaved, since liars answer a returning node first.
+    pub(crate) fn review_tails(&mut self, node: &NodeState, is_tail_supplied: bool) {
+        let (now, local) = (node.get_time(), &node.local);
+        if is_tail_supplied {
+            self.tail_epochs.insert(local.get_epoch_count(), None);
+        }
+        let body_time = Duration::from_millis(node.config.block_interval_ms.max(1)) * MAX_BLOCKS_PER_BODY;
+        self.tail_epochs.retain(|&epoch, last_check| {
+            if epoch >= local.get_epoch_count() {
+                return true;
+            }
+            let missing_count = local.count_missing_bodies(epoch);
+            let (checked_at, last_count) = *last_check.get_or_insert((now, missing_count));
+            if now >= checked_at + MIN_RATE_CHECK_INTERVAL.max(body_time) {
+                *last_check = Some((now, missing_count));
+                let expected_count = (now - checked_at).div_duration_f64(body_time) as u64;
+                return missing_count + expected_count <= last_count;
+            }
+            !local.has_slice(epoch)
+        });
+    }
+
+    /// Selects the epochs that fit in this node's window or were its tail, and that too many of its drawn peers offer
     /// for all of them to be liars. The slices of `deferred_epochs` are being copied.
     pub(crate) fn select_epochs(
         &mut self,
@@ -72,8 +104,7 @@ impl WindowFetch {
         let missing_epochs = RangeSet::from_iter(local.get_missing_slices());
         let missing_window_epochs =
             missing_epochs.iter().flat_map(|epochs| epochs.start.max(window_epochs.start)..epochs.end);
-        let partial_epochs = (local.iter_partial_raw_epochs())
-            .filter(|epoch| local.role == Role::Full && missing_epochs.contains(epoch));
+        let tail_epochs = self.tail_epochs.keys().copied().filter(|epoch| missing_epochs.contains(epoch));
         let is_needed = |&epoch: &u64| {
             !local.has_all_bodies(epoch)
                 && !local.lacks_only_new_bodies(epoch)
@@ -81,7 +112,7 @@ impl WindowFetch {
                 && !node.slice_backlog.contains(epoch)
         };
         let epochs = (missing_window_epochs.filter(is_needed).filter(is_in_peer_windows))
-            .chain(partial_epochs.filter(is_needed).filter(is_unsaved));
+            .chain(tail_epochs.filter(is_needed).filter(is_unsaved));
         self.epochs = epochs.map(|epoch| epoch..epoch + 1).collect();
         self.first_height = self.epochs.first().zip(self.epochs.last()).map(|(first, last)| {
             let heights = local.get_heights(first.start).start..local.get_heights(last.end - 1).end;

@@ -24,6 +24,11 @@ impl Protocol {
         self.needs.preemption =
             Preemption { postponed_epochs, waiting_epochs, is_coverage_running, ..self.needs.preemption };
         self.needs.preemption.update_store_wait(node, fetcher, &self.rebuild, deferred_epochs);
+        let tail_heights = node.local.get_unsealed_sync_heights();
+        let is_tail_supplied = !self.needs.are_headers_pending
+            && !tail_heights.is_empty()
+            && self.bodies.supplied_end_height > tail_heights.start;
+        self.needs.window.review_tails(node, is_tail_supplied);
         self.needs.window.select_epochs(node, peering, fetcher, &self.rebuild, deferred_epochs);
         self.coverage.imports.review_epochs(node, &self.rebuild, &mut fetcher.rng);
         let drained_epoch = self.drain.as_ref().and_then(|drain| drain.find_rebuilt_epoch(node));

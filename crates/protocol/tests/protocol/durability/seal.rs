@@ -1,42 +1,67 @@
 //! A joiner downloads no byte twice when an epoch is sealed, saved and pruned during its join.
 
+use cistern_code::EpochSummary;
 use cistern_protocol::*;
 
 use super::network::Behavior::*;
 use super::network::*;
-
-/// Epoch 0 is older than the new blocks.
-const EPOCH_COUNT: u64 = 12;
-
-/// A node that lacks only the slice of epoch 0, and holds `raw_heights`.
-fn create_joiner(raw_heights: std::ops::Range<u64>) -> Network {
-    let epochs = create_set(1..EPOCH_COUNT);
-    let inventory =
-        Inventory { slice_epochs: epochs.clone(), saved_epochs: epochs, ..create_inventory(raw_heights) };
-    Network::new(EPOCH_COUNT, inventory)
-}
+use crate::common::*;
 
 fn count_body_requests(network: &Network) -> usize {
     network.requests.iter().filter(|request| matches!(request, Request::Bodies { .. })).count()
 }
 
+/// Seals heights 2 to 199 as epoch 1, of which the node holds the first body. A peer has supplied that if `is_supplied`.
+/// Five holders have pruned the epoch, and `raw_peer_count` other peers offer it and send nothing.
+fn seal_tail(is_supplied: bool, raw_peer_count: u32) -> Network {
+    let inventory = create_inventory(2..if is_supplied { 2 } else { 3 });
+    let mut network = Network::with_config(1, inventory, |config| config.block_interval_ms = 500);
+    network.answers_pings = true;
+    let extend_chain = |network: &mut Network, height, sealed| {
+        let tip = Some(Tip { height, id: BLOCK_ID, timestamp_ms: 0 });
+        network.events.push(Event::Outcome(Outcome::ChainChanged { tip, sealed }));
+    };
+    extend_chain(&mut network, 2, Vec::new());
+    network.add_holders(0..5, Honest).edit_announcements(|announcement| {
+        (announcement.slice_epochs, announcement.raw_heights) = (create_set(0..2), create_set(2..3));
+    });
+    network.run_for(1).add_holders(10..10 + raw_peer_count, Busy);
+    // They are still completing the epoch, and have no slice of it.
+    network.edit_announcements(|announcement| announcement.raw_heights = create_set(2..190));
+    network.run_for(1).requests.clear();
+    assert_eq!(network.inventory.raw_heights, create_set(2..3));
+    let epoch = EpochSummary { index: 1, first_height: 2, last_height: 199, ..network.stored.epochs[0] };
+    extend_chain(&mut network, 199, vec![epoch]);
+    network
+}
+
 #[test]
-fn partly_raw_epoch_continues_raw_only_if_most_drawn_peers_keep_it() {
-    for (raw_holder_count, is_raw_expected) in [(6, true), (4, false)] {
-        let mut network = create_joiner(0..1);
-        network.add_raw_holders(0..raw_holder_count, Busy);
-        // Those that are still completing the epoch have no slice of it.
-        network.edit_announcements(|announcement| announcement.slice_epochs.remove(0..1));
-        network.add_holders(10..15, Busy).run_for(1);
-        assert_eq!(network.count_droplet_requests() == 0, is_raw_expected, "{raw_holder_count} raw holders");
-        assert_eq!(count_body_requests(&network) > 0, is_raw_expected, "{raw_holder_count} raw holders");
+fn tail_continues_raw_after_its_seal_only_if_most_drawn_peers_keep_it() {
+    for (is_supplied, raw_peer_count, is_raw_expected) in
+        [(true, 6, true), (true, 4, false), (false, 6, false)]
+    {
+        let mut network = seal_tail(is_supplied, raw_peer_count);
+        let is_raw = network.run_for(1).count_droplet_requests() == 0 && count_body_requests(&network) > 0;
+        assert_eq!(is_raw, is_raw_expected, "{is_supplied}, {raw_peer_count}");
+    }
+}
+
+#[test]
+fn former_tail_is_fetched_as_droplets_if_its_bodies_arrive_much_slower_than_new_blocks() {
+    for (body_interval_s, is_raw_expected) in [(1, true), (4, false)] {
+        let mut network = seal_tail(true, 6);
+        for height in 3..3 + 80 / body_interval_s {
+            network.run_for(body_interval_s).inventory.raw_heights.insert(height..height + 1);
+            network.publish_inventory();
+        }
+        assert_eq!(network.count_droplet_requests() == 0, is_raw_expected, "{body_interval_s} s");
     }
 }
 
 #[test]
 fn body_that_arrives_after_the_decoder_has_opened_replaces_droplets() {
     let count_droplets = |has_body: bool| {
-        let mut network = create_joiner(0..0);
+        let mut network = Network::new(1, Inventory::default());
         network.add_holders(30..31, WithholdsEpoch(0)).run_for(2).inventory.raw_heights =
             create_set(0..u64::from(has_body));
         network.publish_inventory();
