@@ -31,7 +31,9 @@ impl Decoder {
 
     fn run_search(&mut self, offers: &[Offer], result: &mut SolveResult) -> io::Result<()> {
         let candidates = self.list_candidates(offers);
-        self.search.record_withholding(self.find_withholding_sources(&candidates));
+        if !offers.is_empty() {
+            self.search.record_withholding(self.find_withholding_sources(&candidates));
+        }
         let mut round = self.search.start_round(candidates, offers, self.symbols.len());
         result.needed = self.search.plan_fetch(&round);
         // Each liar that peeling rejects leaves a gap in the plan. Continuing with the retained droplets lets

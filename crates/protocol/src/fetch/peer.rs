@@ -1,6 +1,7 @@
 //! The model of each connected peer as a source of data: its speed, its backlog and its trust window.
 
 use std::collections::VecDeque;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use rangemap::RangeSet;
@@ -31,6 +32,9 @@ const RECORD_LIFETIME_S: f64 = 5.0;
 const RECORD_LIFETIME_LATENCIES: f64 = 8.0;
 /// How many former peers stay known, so that a lie found after its sender left is still attributed.
 const MAX_DEPARTED_COUNT: usize = 1024;
+/// The addresses whose connections have timed out stay known for this long, up to this number of timeouts.
+const TIMEOUT_RECORD_LIFETIME: Duration = Duration::from_mins(10);
+const MAX_TIMEOUT_RECORD_COUNT: usize = 1024;
 /// The weight that the connections of one address group share in statistics over peers.
 const GROUP_WEIGHT: u64 = 1 << 20;
 /// One address group cannot set the median of this many.
@@ -105,6 +109,8 @@ pub(crate) struct Peer {
     pub(super) is_probed: bool,
     /// Proven lies from the peer's address before it connected. Honest nodes may share that address.
     address_lie_count: u32,
+    /// Whether an earlier connection of its address timed out before it had supplied data.
+    has_address_timed_out: bool,
     /// The requests that have no response yet.
     pub(super) outstanding_count: u32,
     pub(super) outstanding_bytes: u64,
@@ -308,6 +314,8 @@ pub(crate) struct Peers {
     connected: FxHashMap<ConnectionId, Peer>,
     /// Each with its [`KeyClaims::copied_epoch_end`] and [`Peer::may_have_shard_copy`].
     departed: VecDeque<(ConnectionId, PeerInfo, u64, bool)>,
+    /// The times and the addresses of [`Self::record_timeout`], earliest first.
+    timeouts: VecDeque<(Duration, IpAddr)>,
     /// The median speed of the connected peers, in which each address group has the same weight.
     pub(crate) typical: Speed,
     /// The speed that a quarter of them exceed.
@@ -316,7 +324,7 @@ pub(crate) struct Peers {
     pub(super) corroborated: Speed,
     /// The size of all verified responses.
     pub(crate) verified_bytes: u64,
-    /// That of the false responses from addresses that had lied before.
+    /// That of the false and the missing responses from addresses that had lied or timed out before.
     repeated_lie_bytes: u64,
     /// Whether several address groups have been measured.
     pub(super) is_corroborated: bool,
@@ -327,6 +335,7 @@ impl Default for Peers {
         Self {
             connected: FxHashMap::default(),
             departed: VecDeque::new(),
+            timeouts: VecDeque::new(),
             typical: Speed::INITIAL,
             fast: Speed::INITIAL,
             corroborated: Speed::INITIAL,
@@ -351,11 +360,25 @@ impl Peers {
         }
     }
 
+    /// Takes a connection that times out while other peers deliver. It counts only if the peer has supplied less than it
+    /// owes, so one that an outage interrupts keeps its rank.
+    pub(super) fn record_timeout(&mut self, now: Duration, connection: ConnectionId) {
+        let peer = self.connected.get(&connection);
+        let Some(peer) = peer.filter(|peer| peer.supplied_bytes < peer.outstanding_bytes) else { return };
+        if peer.has_address_timed_out {
+            self.repeated_lie_bytes += peer.outstanding_bytes;
+        }
+        if self.timeouts.len() == MAX_TIMEOUT_RECORD_COUNT {
+            self.timeouts.pop_front();
+        }
+        self.timeouts.push_back((now, peer.info.address.ip()));
+    }
+
     /// Whether `peer` is asked only for data that has no other source. A ban alone would let a liar waste one response
-    /// for each new key.
+    /// for each new key, and a timeout one for each new connection.
     pub(crate) fn is_last_resort(&self, peer: &Peer) -> bool {
         peer.is_on_probation()
-            && peer.count_address_lies() > 0
+            && (peer.count_address_lies() > 0 || peer.has_address_timed_out)
             && self.repeated_lie_bytes > self.verified_bytes / VERIFIED_BYTES_PER_LIE_BYTE
     }
 
@@ -379,6 +402,9 @@ impl Peers {
             estimate.add_round_trip_sample(info.handshake_rtt.as_secs_f64());
         }
         let group = ClientGroup::from_ip(info.address.ip());
+        let has_address_timed_out = (self.timeouts.iter().rev())
+            .take_while(|&&(timed_out_at, _)| now < timed_out_at + TIMEOUT_RECORD_LIFETIME)
+            .any(|&(_, ip)| ip == info.address.ip());
         let peer = Peer {
             info,
             is_temporary: false,
@@ -402,6 +428,7 @@ impl Peers {
             estimate,
             is_probed: false,
             address_lie_count: address_lie_count.min(MAX_BACKOFF_EXPONENT),
+            has_address_timed_out,
             outstanding_count: 0,
             outstanding_bytes: 0,
             free_at_s: 0.0,

@@ -15,6 +15,11 @@ pub(super) const OVERDUE_FACTOR: f64 = 4.0;
 pub(super) const SILENCE_FACTOR: f64 = 1.5;
 /// A request waits in the queue of a loaded peer for this fraction of its service time, which is no silence.
 const QUEUED_FRACTION: f64 = 0.8;
+/// A request to a loaded peer is in its backlog once the response has not started for this long beyond the round trip.
+const BACKLOG_DELAY_S: f64 = 0.5;
+/// Such a request counts as this fraction of its size in the link's window. It is not 0, since a full link delays the
+/// first byte too.
+const BACKLOGGED_LOAD_FRACTION: f64 = 0.25;
 /// A response of this size costs no more than its cancellation.
 const MAX_UNCANCELLED_BYTES: u64 = 64;
 /// A response that exceeds its estimated size extends its timeout up to this multiple of that size.
@@ -93,6 +98,8 @@ pub(crate) struct PendingRequest {
     pub(crate) is_cancelled: bool,
     /// See [`Requests::retract`](super::Requests::retract).
     pub(super) is_retracted: bool,
+    /// Whether it waited behind other clients of a loaded peer at the last check.
+    pub(crate) is_backlogged: bool,
 }
 
 impl PendingRequest {
@@ -152,6 +159,9 @@ impl PendingRequest {
         } else {
             service_s
         };
+        self.is_backlogged = !self.has_started()
+            && peer.announcement.load != Load::Idle
+            && now_s > self.sent_at_s + peer.speed.round_trip_s + BACKLOG_DELAY_S;
         let is_queued =
             !self.has_started() && !peer.is_on_probation() && peer.announcement.load == Load::Serving;
         let silence_s =
@@ -164,7 +174,8 @@ impl PendingRequest {
     /// A slow response loads the link in proportion to its rate, so slow and silent peers cannot fill the window.
     pub(super) fn update_load(&mut self, max_counted_s: f64) -> f64 {
         let ratio = max_counted_s / (self.finish_at_s - self.sent_at_s);
-        self.load_bytes = self.byte_count as f64 * ratio.min(1.0);
+        self.load_bytes = self.byte_count as f64
+            * ratio.min(if self.is_backlogged { BACKLOGGED_LOAD_FRACTION } else { 1.0 });
         self.load_bytes
     }
 

@@ -225,6 +225,7 @@ impl Requests {
             finish_at_s: peer.free_at_s,
             is_cancelled: false,
             is_retracted: false,
+            is_backlogged: false,
         };
         self.load_bytes += pending.update_load(self.max_counted_s);
         self.claim_index.insert(&pending);
@@ -473,6 +474,12 @@ impl Requests {
             peer.has_overdue_request |= lateness == Lateness::Overdue;
             if overdue_s > DISCONNECT_DELAY_S {
                 timed_out_connections.push(pending.connection);
+            }
+        }
+        for &connection in BTreeSet::from_iter(&timed_out_connections) {
+            let delivered_s = self.window.last_delivered_request_s;
+            if peers.get(connection).is_some_and(|peer| peer.silence_start_s < delivered_s) {
+                peers.record_timeout(now, connection);
             }
         }
         self.needs.remove_unused(now_s);

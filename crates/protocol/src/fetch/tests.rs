@@ -342,3 +342,40 @@ fn replacements_of_dripping_claims_fill_the_window_as_soon_as_another_peer_is_fa
     assert!(list_replacements(&mut client).len() >= 32);
     assert!(!client.requests.has_capacity());
 }
+
+#[test]
+fn requests_that_wait_at_loaded_peers_leave_room_in_the_window() {
+    for (load, expected) in [(Load::Idle, false), (Load::Serving, true)] {
+        let mut client = Client::new(1e9, vec![0.0; 32]);
+        for index in 0..32 {
+            client.peers.get_mut(ConnectionId(index as u64)).unwrap().announcement.load = load;
+            client.send_request(index, Requester::Rebuild, DROPLET);
+        }
+        // A droplet takes 5 s from the typical peer, so none is late.
+        client.peers.typical.seconds_per_byte = 2e-5;
+        client.advance_time(Duration::from_secs(1));
+        assert_eq!(client.requests.has_capacity(), expected, "{load:?}");
+    }
+}
+
+#[test]
+fn address_that_times_out_again_becomes_a_last_resort_unless_the_link_was_silent() {
+    for (other_bytes_per_s, expected) in [(1e6, true), (1.0, false)] {
+        let (mut client, staller) = (Client::new(1e9, vec![0.0, other_bytes_per_s]), ConnectionId(0));
+        for _ in 0..2 {
+            assert!(!client.peers.is_last_resort(client.peers.get(staller).unwrap()));
+            client.timed_out.clear();
+            client.send_request(0, Requester::Rebuild, DROPLET);
+            client.advance_time(Duration::from_secs(1));
+            client.send_request(1, Requester::Rebuild, DROPLET);
+            while !client.timed_out.contains(&staller) {
+                client.advance_time(TICK);
+            }
+            let info = client.peers.get(staller).unwrap().info.clone();
+            client.requests.take_all(&mut client.peers, staller);
+            client.peers.remove(staller);
+            client.peers.insert(client.now, staller, info, 0);
+        }
+        assert_eq!(client.peers.is_last_resort(client.peers.get(staller).unwrap()), expected);
+    }
+}

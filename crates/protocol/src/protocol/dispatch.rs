@@ -26,6 +26,9 @@ impl Protocol {
             // Progress changes no decision before the next deadline check.
             Event::DataProgress { connection, id, received_bytes } => {
                 peering.note_activity(now, connection);
+                if fetcher.requests.get(id).is_some_and(|pending| self.rebuild.handle_progress(pending)) {
+                    self.schedule.request_droplets();
+                }
                 return fetcher.requests.record_progress(
                     now.monotonic,
                     &mut fetcher.peers,

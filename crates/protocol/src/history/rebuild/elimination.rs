@@ -46,6 +46,18 @@ enum Phase {
     Exhausted(Duration),
 }
 
+/// What follows a run of the solver.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Sequel {
+    /// The solver chooses all further droplets.
+    #[default]
+    Search,
+    /// It ran only because holders were lacking, so the scheduler continues once there are further holders or droplets.
+    Collect,
+    /// It had only the retained droplets, since the holders are loaded. If those fail, it runs again with the offers.
+    Retry,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Elimination {
     phase: Phase,
@@ -57,6 +69,7 @@ pub(super) struct Elimination {
     max_holder_count: (usize, Duration),
     compare_at: Duration,
     was_reset: bool,
+    sequel: Sequel,
 }
 
 impl Elimination {
@@ -92,7 +105,8 @@ impl Elimination {
         has_events: bool,
         needed: Vec<(DropletId, SourceId)>,
     ) {
-        self.phase = if has_events || !needed.is_empty() { Phase::Fetching } else { Phase::Exhausted(now) };
+        let has_work = has_events || !needed.is_empty() || self.sequel == Sequel::Retry;
+        self.phase = if has_work { Phase::Fetching } else { Phase::Exhausted(now) };
         self.needed = needed.into_iter().map(|(droplet, source)| (ConnectionId(source), droplet)).collect();
     }
 }
@@ -125,13 +139,20 @@ impl EpochFetch {
         let [peel_s, elimination_s] = [PEELED_DROPLETS_PER_SLICE, ELIMINATED_DROPLETS_PER_SLICE]
             .map(|max_count| estimate_supply_time_s(&times_s, max_count, self.symbol_count.into()));
         let cpu_s = (self.symbol_bytes * u64::from(self.symbol_count)) as f64 / ELIMINATION_BYTES_PER_S;
-        let is_faster = MIN_SPEEDUP * elimination_s + cpu_s < peel_s
-            && (!fetcher.requests.is_link_limited() || peel_s.is_infinite());
+        let is_faster = if peel_s.is_infinite() {
+            // Other joiners may supply what the holders lack.
+            elimination_s.is_finite() || !self.symbol_offers.is_empty()
+        } else {
+            MIN_SPEEDUP * elimination_s + cpu_s < peel_s && !fetcher.requests.is_link_limited()
+        };
         match state.phase {
             Phase::Peeling if is_faster || self.is_stalled => self.start_collecting(),
             Phase::Exhausted(time) if now >= time + RETRY_INTERVAL || state.max_holder_count.1 > time => {
                 state.phase = Phase::Fetching;
                 self.refused.clear();
+                if state.max_holder_count.1 > time {
+                    self.resume_collecting();
+                }
             }
             _ => {}
         }
@@ -148,7 +169,10 @@ impl EpochFetch {
 
     /// Requests what the solver asked for, and runs it once nothing that it could use is under way.
     pub(super) fn advance_solver(&mut self, node: &NodeState, fetcher: &mut Fetcher, actions: &mut Actions) {
-        self.request_needed(node, fetcher, actions);
+        if !self.elimination.needed.is_empty() {
+            self.request_needed(node, fetcher, actions);
+            self.resume_collecting();
+        }
         let is_under_way = |attempt: &Attempt| match attempt.stage {
             Stage::Requested(_) => attempt.role != Role::Replaceable,
             stage => stage == Stage::Decoding,
@@ -169,12 +193,38 @@ impl EpochFetch {
         };
         // The solver's plan yields few symbols until all of it has arrived, so it must fit in memory.
         if is_due && self.allowance_bytes >= self.get_total_bytes() {
+            self.elimination.sequel = self.select_sequel(fetcher);
             (self.elimination.phase, self.elimination.is_preferred) = (Phase::Solving, false);
             self.selection.is_plan_current = false;
-            // With offers, the solver would fetch a plan of its own from holders that the crowd has filled.
-            let offers = if self.pool.is_active() { Vec::new() } else { self.list_offers(node, fetcher) };
+            // With offers, the solver would fetch again what came from holders that have since left or become late.
+            let offers = if self.pool.is_active() || self.elimination.sequel == Sequel::Retry {
+                Vec::new()
+            } else {
+                self.list_offers(node, fetcher)
+            };
             self.end_pool(fetcher, actions);
             actions.run_job(Job::Solve { epoch: self.epoch, offers });
+        }
+    }
+
+    fn resume_collecting(&mut self) {
+        let Elimination { phase, sequel, needed, .. } = &self.elimination;
+        if *phase == Phase::Fetching && *sequel == Sequel::Collect && needed.is_empty() {
+            self.start_collecting();
+        }
+    }
+
+    fn select_sequel(&self, fetcher: &Fetcher) -> Sequel {
+        if self.progress.has_expired_before() {
+            Sequel::Search
+        } else if !self.elimination.tracks_rank() {
+            if self.elimination.sequel == Sequel::Collect { Sequel::Collect } else { Sequel::Search }
+        } else if !self.plan.is_complete() {
+            Sequel::Collect
+        } else if fetcher.peers.are_loaded() {
+            Sequel::Retry
+        } else {
+            Sequel::Search
         }
     }
 

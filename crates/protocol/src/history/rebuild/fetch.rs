@@ -40,9 +40,15 @@ pub(super) struct Attempt {
     pub(super) stage: Stage,
     pub(super) role: Role,
     pub(super) transfer: Transfer,
+    /// Whether it waits in its peer's queue during the [endgame](super::endgame), so that the plan ignores it.
+    pub(super) is_tied: bool,
 }
 
 impl Attempt {
+    pub(super) fn is_in_plan(&self) -> bool {
+        self.role == Role::Member && !self.is_tied
+    }
+
     pub(super) fn cancel_unstarted(&self, fetcher: &mut Fetcher, actions: &mut Actions) {
         if let Stage::Requested(id) = self.stage
             && fetcher.requests.get(id).is_some_and(|pending| !pending.has_started())
@@ -300,7 +306,7 @@ impl EpochFetch {
         }
         self.attempts.insert(
             (connection, droplet),
-            Attempt { index, symbol, stage: Stage::Requested(id), role, transfer },
+            Attempt { index, symbol, stage: Stage::Requested(id), role, transfer, is_tied: false },
         );
         true
     }
@@ -313,7 +319,7 @@ impl EpochFetch {
     /// Ends an attempt that yields nothing.
     pub(super) fn fail_attempt(&mut self, source: &Source) {
         self.selection.is_plan_current &=
-            self.remove_attempt(source).is_none_or(|attempt| attempt.role != Role::Member);
+            self.remove_attempt(source).is_none_or(|attempt| !attempt.is_in_plan());
     }
 
     fn remove_attempt(&mut self, source: &Source) -> Option<Attempt> {
@@ -336,6 +342,7 @@ impl EpochFetch {
         let (connection, droplet) = source;
         let attempt = self.attempts.get_mut(&source).expect("the response has an attempt");
         attempt.stage = Stage::Decoding;
+        self.selection.is_plan_current &= !std::mem::take(&mut attempt.is_tied);
         // Computing the plan's rank again for each arrival would take more time than the decoder does.
         if self.pool.is_active() && attempt.role != Role::Member && self.plan.try_add_member(attempt.index) {
             attempt.role = Role::Member;

@@ -3,6 +3,7 @@
 mod closing;
 mod crowd;
 mod elimination;
+mod endgame;
 mod fetch;
 mod holders;
 mod offers;
@@ -55,6 +56,9 @@ pub(crate) struct Rebuild {
     /// The extra delay after the next failure of a decoder.
     failure_delay: Duration,
     next_offer_at: Duration,
+    next_answer_at: Duration,
+    /// The sender and the epoch of the last offer with far fewer symbols than this node has.
+    lagging_joiner: Option<(ConnectionId, u64)>,
     holders: Holders,
     /// The joiners that have sent an offer or a symbol since the last pass.
     free_joiners: IndexSet<ConnectionId>,

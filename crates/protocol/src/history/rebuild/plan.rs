@@ -130,6 +130,13 @@ impl PeelPlan {
         self.resolved.is_full() || self.basis.as_ref().is_some_and(|basis| basis.missing_rank == 0)
     }
 
+    /// Whether a droplet would add nothing to the members.
+    pub(super) fn is_implied(&self, index: DropletIndex) -> bool {
+        let neighbors = self.peel.get_neighbors(index);
+        self.droplets[index as usize].open_count == 0
+            || self.basis.as_ref().is_some_and(|basis| basis.reduce_row(neighbors).is_none())
+    }
+
     /// Adds a droplet to the plan. Returns `false`, and adds nothing, if it is a sum of members.
     pub(super) fn try_add_member(&mut self, index: DropletIndex) -> bool {
         self.droplets[index as usize].is_covered = true;
@@ -189,20 +196,24 @@ impl Basis {
         Self { rows: vec![None; known.len()], missing_rank: known.count_zeroes(..), known }
     }
 
-    /// Returns whether the row is independent of the earlier ones.
-    fn insert_row(&mut self, columns: &[SymbolIndex]) -> bool {
+    /// Returns the first column and all columns of the row without the earlier rows, unless it is their sum.
+    fn reduce_row(&self, columns: &[SymbolIndex]) -> Option<(usize, FixedBitSet)> {
         let mut row = FixedBitSet::with_capacity(self.known.len());
         row.extend(columns.iter().map(|&column| usize::from(column)));
         row.difference_with(&self.known);
-        while let Some(pivot) = row.minimum().filter(|_| self.missing_rank > 0) {
-            let Some(pivot_row) = &self.rows[pivot] else {
-                self.rows[pivot] = Some(row);
-                self.missing_rank -= 1;
-                return true;
-            };
+        loop {
+            let pivot = row.minimum().filter(|_| self.missing_rank > 0)?;
+            let Some(pivot_row) = &self.rows[pivot] else { return Some((pivot, row)) };
             row ^= pivot_row;
         }
-        false
+    }
+
+    /// Returns whether the row is independent of the earlier ones.
+    fn insert_row(&mut self, columns: &[SymbolIndex]) -> bool {
+        let Some((pivot, row)) = self.reduce_row(columns) else { return false };
+        self.rows[pivot] = Some(row);
+        self.missing_rank -= 1;
+        true
     }
 }
 

@@ -62,12 +62,14 @@ impl Rebuild {
         let (mut missing_bytes, mut are_earlier_stalled) = (0, true);
         let mut later_bytes: u64 =
             active_epochs.iter().map(|epoch| self.fetches[epoch].count_requestable_bytes()).sum();
+        let is_endgame = later_bytes == 0 && !self.holders.crowd.is_divided();
         for epoch in &active_epochs {
             let fetch = self.fetches.get_mut(epoch).expect("active epochs are open");
             later_bytes -= fetch.count_requestable_bytes();
             fetch.add_raw_symbols(node, actions);
             if is_tick {
                 missing_bytes += fetch.get_missing_bytes();
+                fetch.update_ties(fetcher, is_endgame);
                 fetch.review_pool(node, fetcher, actions, self.holders.crowd.is_divided());
             }
             if fetch.pool.is_active() && is_tick {
@@ -85,13 +87,6 @@ impl Rebuild {
                 let late_s =
                     (late_s + max_loaded_s.min(LOADED_DEADLINE_FACTOR * attainable_s) + LAG_MARGIN_S)
                         .max(fetch.estimate_replaced_time_s(fetcher) / MAX_REPLACED_LINK_SHARE);
-                fetch.request_symbols(
-                    node,
-                    fetcher,
-                    actions,
-                    &self.holders,
-                    &Vec::from_iter(fetch.symbol_offers.keys().copied()),
-                );
                 fetch.compare_methods(node, fetcher);
                 fetch.review_plan(
                     node,
@@ -109,6 +104,9 @@ impl Rebuild {
                 fetch.update_stall(node, fetcher, are_earlier_stalled && !self.holders.crowd.is_divided());
                 are_earlier_stalled &= fetch.is_stalled;
             } else {
+                if !fetch.selection.is_plan_current && fetch.has_ties() {
+                    fetch.rebuild_tied_plan(fetcher, actions);
+                }
                 fetch.request_symbols(node, fetcher, actions, &self.holders, &free_joiners);
                 fetch.request_droplets(node, fetcher, actions, &self.holders);
             }

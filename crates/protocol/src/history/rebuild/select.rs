@@ -106,7 +106,14 @@ impl EpochFetch {
         deadline_s: f64,
         late_s: f64,
     ) {
-        self.update_members(node, fetcher, late_s);
+        if self.has_ties() {
+            self.update_roles(node, fetcher, late_s);
+            self.rebuild_tied_plan(fetcher, actions);
+        } else {
+            self.update_members(node, fetcher, late_s);
+        }
+        let joiners = Vec::from_iter(self.symbol_offers.keys().copied());
+        self.request_symbols(node, fetcher, actions, holders, &joiners);
         self.selection.has_candidate = false;
         self.selection.free_holders.clear();
         while !self.plan.is_complete() {
@@ -151,7 +158,7 @@ impl EpochFetch {
             self.symbol_count.into(),
             SymbolClaim { max_finish_s: f64::INFINITY, ..SymbolClaim::default() },
         );
-        for (source, attempt) in &mut self.attempts {
+        for (source, attempt) in self.attempts.iter_mut().filter(|(_, attempt)| !attempt.is_tied) {
             let pending =
                 if let Stage::Requested(id) = attempt.stage { fetcher.requests.get(id) } else { None };
             let remaining_s = match pending {

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use cistern_code::{DropletId, SymbolIndex};
+use fixedbitset::FixedBitSet;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
@@ -20,6 +21,10 @@ use crate::wire::ids::ConnectionId;
 use crate::wire::message::{Control, Request, SymbolOffer};
 
 const OFFER_INTERVAL: Duration = Duration::from_millis(100);
+/// A full uplink still answers one offer in this interval, if its sender is behind by more than one part in
+/// `LAG_EPOCH_DIVISOR` of the epoch.
+const ANSWER_INTERVAL: Duration = Duration::from_millis(500);
+const LAG_EPOCH_DIVISOR: usize = 8;
 const MAX_OFFERED_EPOCHS: usize = 8;
 /// An epoch that gains no symbol for this long ignores offers. Each false one would start a request, and the solver
 /// waits until there is none.
@@ -55,6 +60,19 @@ impl Rebuild {
         }
     }
 
+    /// Sends an offer to a joiner that is far behind this node, although requests wait. The first clients would
+    /// otherwise keep the uplink until they have finished.
+    pub(crate) fn answer_lagging_joiner(&mut self, node: &NodeState, actions: &mut Actions) {
+        if node.get_time() >= self.next_answer_at
+            && let Some((connection, epoch)) = self.lagging_joiner.take()
+            && let Some(fetch) =
+                self.fetches.get(&epoch).filter(|fetch| fetch.symbol_offers.contains_key(&connection))
+        {
+            self.next_answer_at = node.get_time() + ANSWER_INTERVAL;
+            actions.send_control(connection, Control::Symbols(fetch.create_offer()));
+        }
+    }
+
     /// Makes the next offer due at once if `request` took up one, so that offers multiply until the uplink is full.
     pub(crate) fn note_request(&mut self, request: &Request) {
         if matches!(request, Request::Droplet { droplet, .. } if droplet.get_symbol().is_some()) {
@@ -71,9 +89,13 @@ impl Rebuild {
             let is_offered = |symbol: &usize| {
                 offer.bitmap.get(symbol / 8).is_some_and(|byte| byte >> (symbol % 8) & 1 == 1)
             };
-            fetch
-                .symbol_offers
-                .insert(connection, (0..fetch.symbol_count.into()).filter(is_offered).collect());
+            let symbols: FixedBitSet = (0..fetch.symbol_count.into()).filter(is_offered).collect();
+            let lead_count = fetch.plan.get_verified().count_ones(..).saturating_sub(symbols.count_ones(..));
+            let is_lagging = lead_count > usize::from(fetch.symbol_count) / LAG_EPOCH_DIVISOR;
+            fetch.symbol_offers.insert(connection, symbols);
+            if is_lagging {
+                self.lagging_joiner = Some((connection, offer.epoch));
+            }
             self.free_joiners.insert(connection);
         }
     }

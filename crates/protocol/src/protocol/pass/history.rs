@@ -76,7 +76,9 @@ impl Protocol {
             is_tick,
         );
         self.bodies.poll_deferred(node, fetcher, actions);
-        if !self.serving.has_bulk_backlog() {
+        if self.serving.has_bulk_backlog() {
+            self.rebuild.answer_lagging_joiner(node, actions);
+        } else {
             self.rebuild.offer_symbols(node, fetcher, actions);
         }
     }

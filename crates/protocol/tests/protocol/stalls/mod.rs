@@ -1,6 +1,7 @@
 //! Peers that are active and deliver nothing delay a node only for a bounded time.
 
 mod bodies;
+mod endgame;
 mod harness;
 mod headers;
 mod needs;

@@ -10,13 +10,13 @@ use rangemap::RangeSet;
 use super::harness::*;
 use crate::common::*;
 
-const SYMBOL_BYTES: u64 = 256 << 10;
+pub(super) const SYMBOL_BYTES: u64 = 256 << 10;
 
 fn create_first_epoch_set() -> RangeSet<u64> {
     std::iter::once(0..1).collect()
 }
 
-fn announce_slice(slice: u32) -> Announcement {
+pub(super) fn announce_slice(slice: u32) -> Announcement {
     Announcement { slice, slice_epochs: create_first_epoch_set(), ..Announcement::default() }
 }
 
@@ -25,13 +25,13 @@ fn announce_repair(slice: u32) -> Announcement {
 }
 
 /// A node that rebuilds one epoch.
-fn create_joiner() -> Network {
+pub(super) fn create_joiner() -> Network {
     let stored = StoredState { slice: Some(500), ..create_stored_state(1, Inventory::default()) };
     Network::new(Config { is_full_rebuild: true, ..create_config() }, stored)
 }
 
 /// Runs the jobs of a decoder that verifies nothing.
-fn execute_job(network: &mut Network, job: Job) {
+pub(super) fn execute_job(network: &mut Network, job: Job) {
     network.send_outcome(match job {
         Job::OpenDecoder { epoch, .. } => {
             let decoder = OpenedDecoder { symbol_bytes: SYMBOL_BYTES, known_symbols: Vec::new() };
