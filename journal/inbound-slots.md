@@ -53,6 +53,6 @@ A retraction of the record was rejected, since it would have to reach every book
 - Another protocol version or genesis is refused; `dropped_peers` names the difference.
 - A node has 320 inbound slots. Once they are full, half are protected: one peer of each subnet, the most useful and oldest first. The
   others are leases of 30 s. A new peer takes an expired lease, or one of a subnet that has two more than its own. Otherwise one peer a
-  second is admitted, and the others get their addresses and dial again after 4 to 8 s. After 480 refusals, a dialer causes only four a second. A peer that runs 0.2.0 is always admitted.
+  second is admitted, and the others get their addresses and dial again after 4 to 8 s. After 480 refusals, a dialer causes only four a second, and down to one if it has 10 peers and needs few more. A peer that runs 0.2.0 is always admitted.
 - `--max-connections` bounds all connections and dials, of which inbound and introduced peers get two fifths.
 - A ban applies to the key until a restart, and to its socket address for an hour.

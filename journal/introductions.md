@@ -64,7 +64,7 @@ not replaced while either side lacks slices.
 
 An introducer may name any address, so:
 
-- A node acts only on an introduction that it requested from a peer that it drew. A dialable node never dials for one.
+- A node acts only on an introduction that it requested from a peer that it drew. A dialable node dials only a dialable joiner that matches its own offer.
 - The address must be in an allowed scope, and in none narrower than the introducer's. The key must be the introduced one.
 - A node makes one attempt, with a 5 s connect timeout, for each public subnet, or local address and port, in 10 minutes. In all it makes
   128 that fail, and then one in 10 s and one for each introduced peer that has exchanged data; a joiner's standing requests have only the next bound. It may reconnect at once to a peer with which it was copying a slice.

@@ -35,7 +35,7 @@ const MAX_PENDING_DIAL_COUNT: usize = 480;
 /// refused handshake costs the uplink that joiners wait for (journal/inbound-slots.md).
 const REFUSALS_PER_S: usize = 4;
 
-/// Inbound slots are scarce once the refusals exceed that rate by this many.
+/// Inbound slots are scarce once the refusals and evictions exceed one a second by three quarters of this many.
 const SCARCITY_REFUSAL_COUNT: usize = 16;
 
 /// Once this many dials are slow, the dials in progress are limited to this many, plus a credit for each connection
@@ -77,6 +77,7 @@ pub(super) struct Dialer {
     last_confirmation_at: Duration,
     budget: TokenBucket,
     refusal_budget: TokenBucket,
+    scarcity_budget: TokenBucket,
     last_round_at: Duration,
     pub next_round_at: Duration,
     pub next_rotation_at: Duration,
@@ -97,6 +98,7 @@ impl Dialer {
             last_confirmation_at: now,
             budget: TokenBucket::new(now, DIAL_BURST_COUNT),
             refusal_budget: TokenBucket::new(now, MAX_PENDING_DIAL_COUNT),
+            scarcity_budget: TokenBucket::new(now, SCARCITY_REFUSAL_COUNT),
             last_round_at: now,
             next_round_at: now,
             next_rotation_at: now + IDLE_ROTATION_INTERVAL / 2,
@@ -140,12 +142,6 @@ impl Dialer {
     pub(super) fn finish_dial(&mut self, address: SocketAddr) -> Option<Source> {
         self.request_round();
         self.pending.remove(&address).map(|(_, source)| source)
-    }
-
-    /// Notes that a dialed peer had no free inbound slot.
-    pub(super) fn note_refusal(&mut self, now: Duration) {
-        self.refusal_budget.refill(now, REFUSALS_PER_S);
-        self.refusal_budget.consume(1);
     }
 
     /// Notes that a query was answered on a connection with the round-trip time `rtt`.
@@ -241,10 +237,24 @@ impl Peering {
         self.draw_inbound_peers(now, population);
     }
 
-    /// Whether full peers have lately refused more dials than a network with free slots does.
-    pub(crate) fn are_dials_refused(&mut self, now: Duration) -> bool {
-        self.dialer.refusal_budget.refill(now, REFUSALS_PER_S) + SCARCITY_REFUSAL_COUNT
-            <= MAX_PENDING_DIAL_COUNT
+    /// Notes that a dialed peer had no free inbound slot. A node that needs few peers then dials up to
+    /// `REFUSALS_PER_S` times less often, unless it cannot work with those that it has.
+    pub(super) fn note_refusal(&mut self, now: Duration) {
+        let is_urgent = self.is_urgent() || self.get_outbound_count() < self.config.idle_outbound_count;
+        let cost = if is_urgent { 1 } else { MAX_PENDING_DIAL_COUNT / self.get_target_count().max(1) };
+        self.dialer.refusal_budget.refill(now, REFUSALS_PER_S);
+        self.dialer.refusal_budget.consume(cost.clamp(1, REFUSALS_PER_S));
+    }
+
+    /// Notes that a dialed peer has refused or evicted this node at its inbound limit.
+    pub(super) fn note_full_peer(&mut self, now: Duration) {
+        self.dialer.scarcity_budget.refill(now, 1);
+        self.dialer.scarcity_budget.consume(1);
+    }
+
+    /// Whether many dialed peers have lately done that.
+    pub(crate) fn are_peers_full(&mut self, now: Duration) -> bool {
+        self.dialer.scarcity_budget.refill(now, 1) < SCARCITY_REFUSAL_COUNT / 4
     }
 
     /// Whether a dial or an outbound handshake is in progress and not overdue.

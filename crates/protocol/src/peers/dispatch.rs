@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::handshake::sanitize_reason;
-use super::inbound_slots::REFUSAL_REASON;
+use super::inbound_slots::{EVICTION_REASON, REFUSAL_REASON};
 use super::standing::Side;
 use super::{Peering, send_message};
 use crate::wire::event::{Action, Actions};
@@ -38,9 +38,13 @@ impl Peering {
         let Some(connection) = self.connections.get_mut(id) else { return Ok(()) };
         match message {
             PeeringMessage::Goodbye(reason) => {
-                if reason == REFUSAL_REASON && connection.info.is_outbound {
-                    self.refusals.record_refusal(now, connection.info.address);
-                    self.dialer.note_refusal(now);
+                let (address, is_outbound) = (connection.info.address, connection.info.is_outbound);
+                if is_outbound && [REFUSAL_REASON, EVICTION_REASON].contains(&reason.as_str()) {
+                    self.note_full_peer(now);
+                }
+                if is_outbound && reason == REFUSAL_REASON {
+                    self.refusals.record_refusal(now, address);
+                    self.note_refusal(now);
                 }
                 self.remove_connection(
                     now,

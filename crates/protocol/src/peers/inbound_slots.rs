@@ -20,8 +20,8 @@ const FORCED_EVICTION_INTERVAL: Duration = Duration::from_secs(1);
 /// Beyond the limit, one connection without a hello may exist for this many slots, and two more.
 const SLOTS_PER_HANDSHAKE: usize = 8;
 
-const EVICTION_REASON: &str = "evicted at the inbound connection limit";
-/// The goodbye of a full node. Its receiver compares the text, so it is part of the protocol.
+/// The goodbyes of a full node. Their receiver compares the text, so it is part of the protocol.
+pub(super) const EVICTION_REASON: &str = "evicted at the inbound connection limit";
 pub(super) const REFUSAL_REASON: &str = "no inbound slot is free";
 
 impl Peering {

@@ -197,11 +197,9 @@ impl IntroductionState {
     }
 }
 
-pub(super) fn can_pair(left: &Introduction, right: &Introduction) -> bool {
+pub(super) fn are_addresses_compatible(left: &Introduction, right: &Introduction) -> bool {
     let (left_ip, right_ip) = (left.address.ip(), right.address.ip());
-    left_ip != right_ip
-        && Scope::from_ip(left_ip) == Scope::from_ip(right_ip)
-        && !(left.is_dialable && right.is_dialable)
+    left_ip != right_ip && Scope::from_ip(left_ip) == Scope::from_ip(right_ip)
 }
 
 fn count_operations(budget: &mut TokenBucket, now: Duration) -> usize {
@@ -347,7 +345,9 @@ impl Peering {
             .filter_map(|(id, peer)| {
                 Some((id, slice.and(peer.introductions.joiner_offer).or(peer.introductions.waiting)?))
             });
-        let partners = waiting.filter(|(_, partner)| can_pair(partner, &requester));
+        let partners = waiting.filter(|(_, partner)| {
+            are_addresses_compatible(partner, &requester) && !(partner.is_dialable && requester.is_dialable)
+        });
         let (partner_id, partner) = partners.choose(&mut self.random)?;
         let state = &mut self.connections.get_mut(partner_id)?.introductions;
         let message = if state.joiner_offer.take_if(|_| slice.is_some()).is_some() {
@@ -458,8 +458,8 @@ impl Peering {
         if let Some(early_id) = early_id {
             self.mark_introduced(now, early_id);
             self.record_introduced_peer(now, early_id);
-        // A dialable node waits for the other side's dial.
-        } else if self.reachability.estimate_dialability() != Some(true) {
+        // A dialable node waits for the other side's dial, unless both are dialable and it has made the offer.
+        } else if !self.is_node_dialable() || is_dialable && side == Some(Side::Holder) {
             let method = match is_dialable {
                 true => OpenMethod::Dial,
                 false => OpenMethod::SimultaneousOpen { is_tls_client: self.key < key },

@@ -122,6 +122,8 @@ pub(crate) struct Demand {
     /// Whether history fills the uplinks of more drawn peers than can be liars, while this node could serve a further
     /// joiner or is a joiner whose link is not full.
     pub are_peers_loaded: bool,
+    /// Whether the node is a joiner among loaded peers, and is connected to few other joiners.
+    pub lacks_partners: bool,
 }
 
 /// Finds peers, and keeps the set of connections at the size that the node needs.

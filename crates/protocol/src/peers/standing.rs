@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
-use super::introductions::can_pair;
+use super::introductions::are_addresses_compatible;
 use super::{Peering, send_message};
 use crate::wire::event::Actions;
 use crate::wire::ids::{ConnectionId, PeerKey};
@@ -18,6 +18,9 @@ use crate::wire::peering_message::{
 
 /// The offers of one holder. All may be matched at once, so it leaves as many sockets free.
 pub(super) const MAX_OFFER_COUNT: usize = 6;
+/// While peers are loaded, an offer that waits for this long moves to another introducer. Otherwise all offers would
+/// collect at the introducers that match none.
+const OFFER_TIMEOUT: Duration = Duration::from_secs(3);
 /// A joiner offers its own uplink until it has made this many attempts at other joiners, of which about half connect.
 const MAX_PARTNER_ATTEMPT_COUNT: usize = 24;
 /// Such an offer displaces a request, so a joiner leaves only one for this many introducers.
@@ -36,6 +39,8 @@ pub(super) enum Side {
 pub(super) struct StandingState {
     /// The side for which this node awaits a match.
     awaited_side: Option<Side>,
+    /// When this node sent that request or offer.
+    sent_at: Duration,
     /// The peer's standing request or offer.
     waiting: Option<WaitingRequest>,
 }
@@ -55,7 +60,7 @@ impl WaitingRequest {
             left.known_keys.binary_search(&get_prefix(right.introduction.key)).is_ok()
         };
         self.side != other.side
-            && can_pair(&self.introduction, &other.introduction)
+            && are_addresses_compatible(&self.introduction, &other.introduction)
             && !knows(self, other)
             && !knows(other, self)
     }
@@ -103,8 +108,8 @@ impl Peering {
             Side::Joiner if self.demand.is_joiner && self.demand.are_peers_loaded => free_count,
             Side::Joiner if self.demand.is_joiner => self.count_missing_introduced_peers(now),
             Side::Joiner => 0,
-            Side::Holder if is_dialable => 0,
-            // Joiners supply each other, and no dial connects two that are undialable.
+            Side::Holder if is_dialable && !self.demand.lacks_partners => 0,
+            // Joiners supply each other. No dial connects two that are undialable, and few find one among hundreds of holders.
             Side::Holder if self.demand.is_joiner => (MAX_PARTNER_ATTEMPT_COUNT
                 .saturating_sub(self.introductions.count_offer_attempts()))
             .min(self.get_outbound_count() / INTRODUCERS_PER_PARTNER_OFFER),
@@ -113,9 +118,14 @@ impl Peering {
         .min(free_count);
         let (mut awaited_count, mut candidates) = (0, Vec::new());
         for (id, connection) in self.connections.iter_mut() {
+            let is_expired = side == Side::Holder
+                && self.demand.are_peers_loaded
+                && !self.demand.is_joiner
+                && now >= connection.standing.sent_at + OFFER_TIMEOUT;
             match connection.standing.awaited_side {
+                Some(Side::Joiner) if side == Side::Holder && is_dialable => candidates.push(id),
                 Some(awaited) if awaited != side => {}
-                Some(_) if needed_count > 0 => awaited_count += 1,
+                Some(_) if needed_count > 0 && !is_expired => awaited_count += 1,
                 Some(_) => {
                     connection.standing.awaited_side = None;
                     send_message(actions, id, side.create_request(None));
@@ -150,13 +160,14 @@ impl Peering {
         }));
         candidates.shuffle(&mut self.random);
         for id in candidates.into_iter().take(renewal_count) {
-            self.connections.get_mut(id).expect("the connection is open").standing.awaited_side = Some(side);
+            let state = &mut self.connections.get_mut(id).expect("the connection is open").standing;
+            (state.awaited_side, state.sent_at) = (Some(side), now);
             send_message(actions, id, message.clone());
         }
     }
 
     fn list_known_keys(&self, side: Side) -> Vec<[u8; 2]> {
-        // No peer that a joiner has dialed makes an offer.
+        // The few peers that a joiner has dialed and that make an offer list its key themselves.
         let connections =
             self.connections.iter().filter(|(_, peer)| side == Side::Holder || !peer.info.is_outbound);
         let keys = connections.map(|(_, connection)| connection.info.key);

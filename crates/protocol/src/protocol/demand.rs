@@ -36,6 +36,8 @@ const MAX_OFFERING_LAG_BLOCK_COUNT: u64 = 10;
 /// Where inbound slots are scarce, a rebuild keeps one outbound connection for this many symbols of an epoch. Those
 /// slices would complete a peel, and spent ones are replaced.
 const SYMBOLS_PER_SCARCE_SLOT: usize = 8;
+/// A dialable joiner that has fewer other joiners as peers seeks them through introducers.
+const MIN_PARTNER_COUNT: usize = 12;
 /// Slots count as scarce until the holders have not been loaded for this long.
 const SCARCITY_HOLD_TIME: Duration = Duration::from_secs(10);
 /// A peer that gets no request for this long, while the peers limit a rebuild, has no useful droplet.
@@ -123,7 +125,7 @@ impl PeerDemand {
         let are_peers_loaded = if is_joiner { !fetcher.requests.is_link_limited() } else { has_spare_uplink }
             && are_drawn_peers_loaded(fetcher);
         // Liars can refuse a dial, but are too few to feign the load.
-        if is_joiner && are_peers_loaded && (now < self.scarce_until || peering.are_dials_refused(now)) {
+        if is_joiner && are_peers_loaded && (now < self.scarce_until || peering.are_peers_full(now)) {
             self.scarce_until = now + SCARCITY_HOLD_TIME;
         }
         let are_slots_scarce = is_joiner && now < self.scarce_until;
@@ -169,6 +171,9 @@ impl PeerDemand {
             is_joiner,
             has_spare_uplink,
             are_peers_loaded,
+            lacks_partners: is_joiner
+                && are_peers_loaded
+                && fetcher.peers.iter().filter(|(_, peer)| peer.is_syncing()).count() < MIN_PARTNER_COUNT,
         });
         if need.is_following() || node.get_time() < self.replace_at {
             return;

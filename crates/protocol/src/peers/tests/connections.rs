@@ -246,26 +246,37 @@ fn dialers_of_the_earlier_release_do_not_use_up_the_evictions_of_others() {
     assert_eq!(list_clients(&network).range(81..).count(), 2);
 }
 
-#[test]
-fn joiners_of_a_full_network_dial_about_as_often_as_it_admits_them() {
+/// Returns how often each of 100 nodes with the target `outbound_count` dials 150 nodes with `slot_count` slots each.
+fn measure_dials_per_s(slot_count: usize, outbound_count: usize) -> usize {
     let mut network = Network::default();
     for index in 0..150 {
         network.add_custom_node(create_address(index), vec![create_address(0)], &[], |config| {
-            config.max_inbound_count = 16
+            config.max_inbound_count = slot_count
         });
     }
     network.run_for_s(20);
     let joiners = Vec::from_iter((0..100).map(|_| add_client(&mut network)));
     for &index in &joiners {
-        network.nodes[index].peering.set_demand(Demand { outbound_count: 400, ..Demand::default() });
+        network.nodes[index].peering.set_demand(Demand { outbound_count, ..Demand::default() });
     }
     network.run_for_s(60);
     joiners.iter().for_each(|&index| network.nodes[index].dialed.clear());
     network.run_for_s(20);
     let dial_count = joiners.iter().map(|&index| network.nodes[index].dialed.len()).sum::<usize>();
-    let dials_per_s = dial_count / joiners.len() / 20;
-    assert!((4..=8).contains(&dials_per_s), "{dials_per_s}");
     assert!(joiners.iter().all(|&index| !network.nodes[index].peers.is_empty()));
+    dial_count / joiners.len() / 20
+}
+
+#[test]
+fn joiners_of_a_full_network_dial_about_as_often_as_it_admits_them() {
+    let dials_per_s = measure_dials_per_s(16, 400);
+    assert!((4..=8).contains(&dials_per_s), "{dials_per_s}");
+}
+
+#[test]
+fn nodes_that_need_few_peers_dial_a_full_network_less_often() {
+    let dials_per_s = measure_dials_per_s(24, 32);
+    assert!((1..=3).contains(&dials_per_s), "{dials_per_s}");
 }
 
 #[test]

@@ -21,6 +21,7 @@ const FOLLOWER: Demand = Demand {
     is_joiner: false,
     has_spare_uplink: false,
     are_peers_loaded: false,
+    lacks_partners: false,
 };
 
 fn create_holders(holder_count: usize, get_demand: impl Fn(usize) -> Demand) -> Network {
@@ -237,4 +238,49 @@ fn each_client_refunds_one_failed_attempt() {
         peering.drop_peer(now, client, "", actions);
         assert_eq!(peering.introductions.count_allowed_attempts(now.monotonic), 1);
     });
+}
+
+#[test]
+fn dialable_joiners_that_lack_partners_find_each_other() {
+    let mut network = create_network(150, 0);
+    network.run_for_s(30);
+    let joiners = Vec::from_iter((0..6).map(|_| add_joiner(&mut network, true)));
+    let demand = Demand { outbound_count: 80, are_peers_loaded: true, ..JOINER };
+    joiners.iter().for_each(|&joiner| network.nodes[joiner].peering.set_demand(demand));
+    network.run_for_s(3);
+    let count_partners = |network: &Network, joiner: usize| {
+        network.nodes[joiner].peers.values().filter(|peer| peer.slice as usize >= joiners[0]).count()
+    };
+    assert!(joiners.iter().all(|&joiner| count_partners(&network, joiner) < 5));
+    let demand = Demand { lacks_partners: true, ..demand };
+    joiners.iter().for_each(|&joiner| network.nodes[joiner].peering.set_demand(demand));
+    network.run_for_s(5);
+    assert!(joiners.iter().all(|&joiner| count_partners(&network, joiner) == 5));
+}
+
+#[test]
+fn introducers_that_ignore_offers_do_not_hide_a_holder() {
+    let mut network = create_network(24, 1);
+    let holder = 24;
+    let demand = Demand { outbound_count: 24, are_peers_loaded: true, ..HOLDER };
+    network.nodes[holder].peering.set_demand(Demand { has_spare_uplink: false, ..demand });
+    for liar in &mut network.nodes[16..24] {
+        liar.rewrite = Some(Box::new(|message| {
+            if matches!(
+                message,
+                PeeringMessage::JoinerIntroduction(_) | PeeringMessage::UplinkIntroduction(_)
+            ) {
+                *message = PeeringMessage::Pong;
+            }
+        }));
+    }
+    network.run_for_s(30);
+    for _ in 0..100 {
+        let joiner = add_joiner(&mut network, false);
+        suppress_ordinary_requests(&mut network, joiner);
+    }
+    network.nodes[holder].peering.set_demand(demand);
+    network.run_for_s(30);
+    let attempt_count = network.nodes[holder].attempts.len();
+    assert!(attempt_count >= 50, "{attempt_count}");
 }

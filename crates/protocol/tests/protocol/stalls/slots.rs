@@ -10,9 +10,10 @@ use super::needs::{announce_chain, create_tip};
 use crate::common::*;
 
 const HOLDER_COUNT: u32 = 300;
+const REFUSAL_REASON: &str = "no inbound slot is free";
 
 /// Returns the connections that a rebuild keeps after 8 s and after 30 s, if it requests no droplet.
-fn count_kept_holders(refusal_count: usize, loaded_count: u32) -> [usize; 2] {
+fn count_kept_holders(reason: &str, goodbye_count: usize, loaded_count: u32) -> [usize; 2] {
     let stored = StoredState { slice: Some(500), ..create_stored_state(1, Inventory::default()) };
     let mut network = Network::new(Config { is_full_rebuild: true, ..create_config() }, stored);
     for slice in 0..HOLDER_COUNT {
@@ -22,10 +23,10 @@ fn count_kept_holders(refusal_count: usize, loaded_count: u32) -> [usize; 2] {
             Announcement { slice, slice_epochs: [0..1; 1].into(), load, ..Default::default() },
         );
     }
-    for _ in 0..refusal_count {
+    for _ in 0..goodbye_count {
         let connection = network.connect_peer(false, Announcement::default());
-        let refusal = PeeringMessage::Goodbye("no inbound slot is free".to_owned());
-        network.send_control(Duration::from_secs(1), connection, Control::Peering(refusal));
+        let goodbye = PeeringMessage::Goodbye(reason.to_owned());
+        network.send_control(Duration::from_secs(1), connection, Control::Peering(goodbye));
     }
     [8.0, 22.0].map(|duration_s| {
         network.run_for(duration_s, |_, _| {});
@@ -35,13 +36,15 @@ fn count_kept_holders(refusal_count: usize, loaded_count: u32) -> [usize; 2] {
 
 #[test]
 fn refused_joiner_releases_idle_holders_and_leaves_room_for_substitutes() {
-    assert_eq!(count_kept_holders(40, HOLDER_COUNT), [126, 126]);
+    for reason in [REFUSAL_REASON, "evicted at the inbound connection limit"] {
+        assert_eq!(count_kept_holders(reason, 40, HOLDER_COUNT), [126, 126]);
+    }
 }
 
 #[test]
 fn neither_load_nor_a_third_of_false_refusals_and_loads_reduces_the_connections() {
-    assert_eq!(count_kept_holders(0, HOLDER_COUNT), [300, 300]);
-    assert_eq!(count_kept_holders(100, HOLDER_COUNT / 3), [300, 300]);
+    assert_eq!(count_kept_holders(REFUSAL_REASON, 0, HOLDER_COUNT), [300, 300]);
+    assert_eq!(count_kept_holders(REFUSAL_REASON, 100, HOLDER_COUNT / 3), [300, 300]);
 }
 
 /// Whether a joiner withdraws its standing requests once it lacks only `body_count` unsealed bodies.
