@@ -23,7 +23,7 @@ use crate::state::fetcher::Fetcher;
 use crate::state::holders::{has_too_few_claims, is_drawn};
 use crate::state::node::NodeState;
 use crate::sync::raw_budget::{
-    MAX_RETAINED_EPOCH_COUNT, has_lost_holders, has_too_few_holders, is_unsavable,
+    MAX_RETAINED_EPOCH_COUNT, has_lost_holders, has_too_few_holders, is_unsavable, may_be_partitioned,
 };
 
 /// This many are drawn uniformly, which false offers cannot bias. The others are those with the fewest offers.
@@ -302,7 +302,14 @@ impl Retention {
             self.majority_epochs = &self.majority_epochs & &offered_epochs;
         }
         self.unsaved_epochs = self.majority_epochs.clone();
-        self.unsaved_epochs.extend(&offered_epochs & &node.proofs.unsaved_epochs);
+        let mut audited_epochs = &offered_epochs & &node.proofs.unsaved_epochs;
+        if audited_epochs
+            .first()
+            .is_some_and(|epochs| may_be_partitioned(node, peering, fetcher, epochs.start))
+        {
+            audited_epochs.clear();
+        }
+        self.unsaved_epochs.extend(audited_epochs);
         if peering.has_finished_discovery() {
             let predicate = |epoch| is_unsavable(node, peering, fetcher, epoch);
             self.unsaved_epochs.extend(filter_runs(node, fetcher, &offered_epochs, predicate));

@@ -23,6 +23,8 @@ const BAN_COUNT_LIFETIME: Duration = Duration::from_secs(3600);
 const FAST_RETRY_COUNT: u8 = 64;
 /// A host whose handshakes have failed for this long is taken to be hung.
 const MAX_CONGESTION_TIME: Duration = Duration::from_mins(10);
+/// A reached host whose dials have timed out for this long is taken to have left, and not to be behind a partition.
+const MAX_PARTITION_TIME: Duration = Duration::from_mins(10);
 
 /// How the node learned an address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -108,6 +110,13 @@ impl Entry {
     pub(super) fn is_congested(&self) -> bool {
         self.get_last_failure() == Some(DialFailure::HandshakeTimeout)
             && self.failed_at - self.first_failed_at < MAX_CONGESTION_TIME
+    }
+
+    /// Whether a dial has once reached it, and dials began to time out within `MAX_PARTITION_TIME`.
+    pub(super) fn may_be_partitioned(&self, now: Duration) -> bool {
+        self.source == Source::Reached
+            && self.get_last_failure() == Some(DialFailure::ConnectTimeout)
+            && now < self.first_failed_at + MAX_PARTITION_TIME
     }
 
     pub(super) fn record_failure(&mut self, now: Duration, kind: DialFailure, random: &mut Random) {

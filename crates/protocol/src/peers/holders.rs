@@ -123,6 +123,12 @@ impl Peering {
         timeouts.chain(handshakes).filter(|record| !self.is_dialable(record.key))
     }
 
+    /// The former peers that may run behind a partition. A host that refuses a dial shows that its node has left.
+    pub(crate) fn iter_partitioned_records(&self, now: Now) -> impl Iterator<Item = &PeerRecord> {
+        self.iter_records(move |entry| entry.may_be_partitioned(now.monotonic))
+            .filter(|record| self.connections.find_joined(record.key).is_none())
+    }
+
     /// The seeds that are not connected, and whose last dial failed or has not ended.
     ///
     /// Both address families of a name stand for the same hosts, so only the one with more reached addresses counts.

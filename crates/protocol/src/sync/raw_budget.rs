@@ -234,34 +234,44 @@ pub(crate) fn has_too_few_holders(
     fetcher: &Fetcher,
     epoch: u64,
 ) -> bool {
-    let tally = count_possible_holders(node, peering, fetcher, epoch, |peer| !peer.is_suspect());
+    let tally = count_possible_holders(node, peering, fetcher, epoch, |peer| !peer.is_suspect(), false);
     tally.get_verdict(&node.config.coding) == Verdict::NotSaved
 }
 
-/// Whether it is not saved even if the suspects are holders too. Their silence may have a local cause.
+/// Whether it is not saved even if the suspects and the peers behind a partition are holders too. Their silence may have
+/// a local cause.
 pub(crate) fn is_unsavable(node: &NodeState, peering: &Peering, fetcher: &Fetcher, epoch: u64) -> bool {
-    count_possible_holders(node, peering, fetcher, epoch, |_| true).get_verdict(&node.config.coding)
+    count_possible_holders(node, peering, fetcher, epoch, |_| true, true).get_verdict(&node.config.coding)
         == Verdict::NotSaved
 }
 
-/// Whether the same peers, and the suspects, have fewer droplets of `epoch` than it has symbols.
+/// Whether a partition would explain why `epoch` has too few holders.
+pub(crate) fn may_be_partitioned(node: &NodeState, peering: &Peering, fetcher: &Fetcher, epoch: u64) -> bool {
+    peering.iter_partitioned_records(node.now).next().is_some()
+        && has_too_few_holders(node, peering, fetcher, epoch)
+        && !is_unsavable(node, peering, fetcher, epoch)
+}
+
+/// Whether the peers that [`is_unsavable`] counts have fewer droplets of `epoch` than it has symbols.
 ///
 /// A saturated local link makes every holder a suspect. An epoch that a low `min_saved_slices` saves is excluded, since
 /// the node would prune it and fetch it again.
 pub(crate) fn has_lost_holders(node: &NodeState, peering: &Peering, fetcher: &Fetcher, epoch: u64) -> bool {
     let (coding, tally) =
-        (&node.config.coding, count_possible_holders(node, peering, fetcher, epoch, |_| true));
+        (&node.config.coding, count_possible_holders(node, peering, fetcher, epoch, |_| true, true));
     tally.claimed_count < coding.min_saved_slices
         && tally.claimed_count * SLICE_DROPLET_COUNT < coding.symbol_count.into()
 }
 
-/// Counts the connected holders of `epoch` that `is_counted` accepts, and every address that remains to be dialed.
+/// Counts the connected holders of `epoch` that `is_counted` accepts, every address that remains to be dialed, and, if
+/// `counts_partitioned`, the former peers whose dials have begun to time out.
 fn count_possible_holders(
     node: &NodeState,
     peering: &Peering,
     fetcher: &Fetcher,
     epoch: u64,
     is_counted: fn(&Peer) -> bool,
+    counts_partitioned: bool,
 ) -> Tally {
     let claimants = fetcher
         .peers
@@ -269,6 +279,7 @@ fn count_possible_holders(
         .filter(|(_, peer)| peer.has_durable_slice(epoch) && is_counted(peer) && !peer.info.is_introduced);
     let mut holders = Vec::from_iter(claimants.map(|(_, peer)| describe_claim(peering, peer)));
     let records = peering.iter_undialed_records().chain(peering.iter_congested_records(node.now));
+    let records = records.chain(peering.iter_partitioned_records(node.now).filter(|_| counts_partitioned));
     holders.extend(
         BTreeMap::from_iter(records.map(|record| (record.key, describe_record(record)))).into_values(),
     );

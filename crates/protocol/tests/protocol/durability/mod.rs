@@ -13,6 +13,7 @@ mod imports;
 mod join_state;
 mod network;
 mod overload;
+mod partition;
 mod postponement;
 mod pruning;
 mod reached_peers;
