@@ -399,6 +399,20 @@ impl FrameLog {
         }
     }
 
+    /// Takes damage at `offset`, at which a scan would end. The unsynced frames from `index` on follow it.
+    ///
+    /// A disk that has lost the write of the synced length makes confirmed frames look unsynced. So the file is truncated
+    /// only if all of those are damaged too. Otherwise the next sync copies them to a new generation.
+    fn end_file_at_damage(&self, writer: &mut Writer, index: usize, offset: u64) {
+        let is_lost = |location: &mut FrameLocation| matches!(catch_damage(location.read_payload()), Ok(Err(damage)) if damage.cause.is_permanent());
+        writer.unsynced_frames.extract_if(index.., is_lost).for_each(|lost| self.remove_frame(&lost));
+        if writer.unsynced_frames.len() > index {
+            writer.file = None;
+        } else {
+            (writer.length, writer.needs_truncation) = (offset, true);
+        }
+    }
+
     /// Copies the unsynced frames of earlier generations, and writes the others again if that is needed.
     fn rewrite_unsynced_frames(&self, writer: &mut Writer) -> Result<()> {
         let mut index = 0;
@@ -430,11 +444,9 @@ impl FrameLog {
                     return Err(damage.into());
                 }
                 Err(damage) => {
-                    // A scan would end at this frame, so the file is truncated there.
-                    let end_index = if is_in_place { writer.unsynced_frames.len() } else { index + 1 };
-                    writer.unsynced_frames.drain(index..end_index).for_each(|lost| self.remove_frame(&lost));
+                    self.remove_frame(&writer.unsynced_frames.remove(index));
                     if is_in_place {
-                        (writer.length, writer.needs_truncation) = (location.offset, true);
+                        self.end_file_at_damage(writer, index, location.offset);
                     }
                     return Err(damage.into());
                 }

@@ -138,3 +138,22 @@ fn intact_bodies_after_damage_survive_a_stale_synced_length() {
         chain.assert_bodies_match(&store);
     }
 }
+
+#[test]
+fn intact_bodies_survive_damage_between_an_open_with_a_stale_synced_length_and_its_first_sync() {
+    let (chain, file_system) = (Chain::new(12, 20), MemoryFileSystem::default());
+    let store = chain.open_with_headers(&file_system);
+    chain.write_bodies(&store, 0..2);
+    let stale_header = file_system.list_files()[RAW_LOG][..FILE_HEADER_BYTES].to_vec();
+    chain.write_bodies(&store, 2..BODY_COUNT);
+    drop(store);
+    file_system.edit_file(RAW_LOG, |data| data[..FILE_HEADER_BYTES].copy_from_slice(&stale_header));
+    let store = chain.open_store(&file_system);
+    file_system.edit_file(RAW_LOG, |data| data[get_frame_offset(4) + FRAME_HEADER_BYTES] ^= 1);
+    assert!(matches!(store.sync(), Err(StoreError::Damaged(_))));
+    store.sync().unwrap();
+    for store in [store, chain.open_store(&file_system.copy_after_power_loss(0.0, 0))] {
+        assert_eq!(Vec::from_iter(store.get_raw_heights()), [0..4, 5..BODY_COUNT]);
+        chain.assert_bodies_match(&store);
+    }
+}
