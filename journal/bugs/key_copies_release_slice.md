@@ -24,5 +24,5 @@
 A slice that is itself such a copy is still released on the other copies, although it may be true and they false. The same fix would make each node that joined by
 copying 1.2% of history download all of it to leave. Certificate shards are released on [announcements](drain_trusts_successor_claims.md), also of copied shards.
 
-- **Tests:** `copies_under_manifest_keys_release_an_encoded_slice_only_after_a_proof`, `forged_copies_make_a_leaving_node_store_only_one_epoch_raw` and
+- **Tests:** `copies_under_manifest_keys_release_an_encoded_slice_only_after_a_proof`, `failed_proofs_make_a_leaving_node_store_only_one_epoch_raw` and
   `holders_that_declare_copies_or_no_shards_do_not_end_the_audit_of_a_drain`. `copies_under_manifest_keys_release_no_copied_slice` is expected to fail.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cistern_code::certificates::{HeightMask, IntervalSummary};
-use cistern_protocol::peers::TEMPORARY_PEERS_CAPABILITY;
+use cistern_protocol::peers::{MANIFEST_KEYS_CAPABILITY, TEMPORARY_PEERS_CAPABILITY};
 use cistern_protocol::*;
 
 use super::drain::*;
@@ -295,12 +295,14 @@ fn copies_under_manifest_keys_release_an_encoded_slice_only_after_a_proof() {
 }
 
 #[test]
-fn forged_copies_make_a_leaving_node_store_only_one_epoch_raw() {
+fn failed_proofs_make_a_leaving_node_store_only_one_epoch_raw() {
     let mut network = Network::new(5, Inventory { slice_epochs: create_set(0..5), ..Inventory::default() });
     network.answers_pings = true;
     network.protocol.start_drain(vec![vec![([127, 1, 1, 1], 1001).into()]]);
     let tip = create_stored_state(10, Inventory::default()).tip;
-    network.add_copiers(100..112, ForgedCopy).edit_announcements(|announcement| announcement.tip = tip);
+    network.add_copiers(100..112, Honest).edit_announcements(|announcement| announcement.tip = tip);
+    // No copier can send its droplet hashes.
+    set_capabilities(&mut network.events, TEMPORARY_PEERS_CAPABILITY | MANIFEST_KEYS_CAPABILITY);
     assert!(!network.run_for(120).protocol.get_drain_status().is_drained);
     assert_eq!(network.inventory.raw_heights, create_set(0..2));
 }
