@@ -187,3 +187,34 @@ fn late_echoes_of_one_host_do_not_lengthen_its_hold_on_slots_while_followers_are
     });
     assert_eq!(source.server.responses.get_stall_timeout(), Duration::from_secs(2));
 }
+
+#[test]
+fn continuous_late_echoes_of_one_host_do_not_close_the_slots() {
+    const ECHO_DELAY_STEP_COUNT: usize = 160;
+    let (mut source, mut next_height) = (Source::new(0, 64 << 10, false), NEXT_HEIGHT);
+    let mut late_keys = std::collections::VecDeque::new();
+    let initial_bytes = source.server.slots.get_byte_count();
+    for step_index in 0..1200 {
+        let keys = source.server.responses.entries.keys().copied();
+        for key in Vec::from_iter(keys.filter(|key| key.0 == ConnectionId(0))) {
+            source.server.handle_echo_reply(source.now, key, 0, &mut source.actions);
+        }
+        if step_index % 10 == 0 {
+            next_height += 1;
+            source.server.set_chain(next_height, 0, Load::Idle);
+            source.request_bodies(0, next_height - 1..next_height);
+        }
+        let client_index = 100 + 256 * (step_index % 16);
+        source.request_bodies(client_index, 0..1);
+        source.run_for(STEP.as_secs_f64());
+        let responses = source.server.responses.entries.iter();
+        let new_responses =
+            responses.filter(|(key, response)| key.0.0 > 0 && response.started_at + STEP == source.now);
+        late_keys.push_back(Vec::from_iter(new_responses.map(|(&key, _)| key)));
+        for key in late_keys.drain(..late_keys.len().saturating_sub(ECHO_DELAY_STEP_COUNT)).flatten() {
+            source.server.handle_echo_reply(source.now, key, 0, &mut source.actions);
+        }
+        assert!(source.server.responses.get_stall_timeout().as_secs() <= 4, "at step {step_index}");
+    }
+    assert!(source.server.slots.get_byte_count() >= initial_bytes, "{:?}", source.server.slots);
+}

@@ -59,6 +59,8 @@ pub(super) struct Response {
     pub drained_at: Duration,
     /// Whether a later response went much faster on another connection, so that the uplink is not what delays this one.
     pub is_outpaced: bool,
+    /// Whether another group has received a later response in a fraction of its time, so that its echo says nothing of the uplink.
+    is_overtaken: bool,
 }
 
 impl Response {
@@ -107,6 +109,7 @@ impl Responses {
             drained_bytes: 0,
             drained_at: now,
             is_outpaced: false,
+            is_overtaken: false,
         };
         self.entries.insert(key, response);
     }
@@ -190,16 +193,27 @@ impl Responses {
 
     /// Returns the size of the response.
     pub(super) fn finish_response(&mut self, now: Duration, key: ResponseKey) -> u64 {
-        let Some(Response { classified, started_at, .. }) = self.entries.remove(&key) else { return 0 };
-        if classified.class == Class::Bulk {
+        let Some(Response { classified, started_at, is_overtaken, .. }) = self.entries.remove(&key) else {
+            return 0;
+        };
+        let scale_duration = |byte_count: u64| {
+            (now - started_at).mul_f64((byte_count as f64 / classified.byte_count as f64).max(1.0))
+        };
+        if classified.tier.is_some() {
+            for other in self.entries.values_mut().filter(|other| other.classified.group != classified.group)
+            {
+                other.is_overtaken |=
+                    now > other.started_at + STALL_FACTOR * scale_duration(other.classified.byte_count);
+            }
+        }
+        if classified.class == Class::Bulk && !is_overtaken {
             let max_duration =
                 self.typical_duration.map_or(MAX_DURATION, |duration| 2 * duration + READ_AHEAD);
             self.typical_duration = Some((now - started_at).min(max_duration).min(MAX_DURATION));
             self.typical_bytes = classified.byte_count;
         } else if classified.class == Class::Relay && classified.tier.is_some() {
             // The only client for history could otherwise make the uplink look slow, and so hold the slots for new bodies.
-            let size_ratio = self.typical_bytes as f64 / classified.byte_count as f64;
-            let max_duration = (now - started_at).mul_f64(size_ratio.max(1.0));
+            let max_duration = scale_duration(self.typical_bytes);
             self.typical_duration = self.typical_duration.map(|duration| duration.min(max_duration));
         }
         classified.byte_count
