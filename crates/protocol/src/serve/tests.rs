@@ -493,6 +493,16 @@ fn recent_droplet_passes_an_old_one_only_once_for_each_host() {
 }
 
 #[test]
+fn old_bodies_do_not_outweigh_the_droplets_of_the_last_epoch() {
+    let (mut classifier, client) = (Classifier::new(), (ClientGroup::from_ip(PEER.address.ip()), true));
+    classifier.set_chain(1000, 4);
+    let droplet = Request::Droplet { epoch: 3, droplet: DropletId { slice: 0, slot: 0 } };
+    let weights = [droplet, Request::BodyPiece { height: 970, index: 0 }]
+        .map(|request| classifier.classify_request(client, RequestId(0), request).unwrap().weight);
+    assert_eq!(weights, [2.0, 2.0]);
+}
+
+#[test]
 fn reply_must_match_the_connection_and_a_sent_response() {
     let (mut server, actions, now) =
         (ServeQueue::new(MAX_UNSENT_BYTES), &mut Actions::default(), Duration::ZERO);
