@@ -10,6 +10,7 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 use rangemap::RangeSet;
 
+use super::range_pages::RangePages;
 use crate::fetch::Peer;
 use crate::peers::DRAIN_CAPABILITY;
 use crate::peers::Peering;
@@ -71,6 +72,7 @@ pub(crate) struct Announcer {
     window_version: u64,
     has_window: bool,
     first_raw_height: Option<u64>,
+    pages: RangePages,
     /// The epochs whose slice is not announced yet.
     withheld_epochs: RangeSet<u64>,
     /// The raw epochs that are marked saved, and have lost their holders since.
@@ -106,14 +108,14 @@ impl Announcer {
         } else {
             JoinState::Joining
         };
-        let window_heights = node.list_window_heights(&self.lost_epochs);
+        let mut window_heights = node.list_window_heights(&self.lost_epochs);
         let unsaved_heights = inventory.raw_heights.iter().flat_map(|heights| window_heights.gaps(heights));
         let mut next = Announcement {
             tip: node.local.get_tip(),
             slice: node.slice,
-            slice_epochs: limit_ranges(&inventory.slice_epochs),
-            raw_heights: limit_ranges(&unsaved_heights.collect()),
-            manifest_epochs: limit_ranges(&inventory.get_validator_manifest_epochs()),
+            slice_epochs: inventory.slice_epochs.clone(),
+            raw_heights: unsaved_heights.collect(),
+            manifest_epochs: inventory.get_validator_manifest_epochs(),
             repair_epochs: merge_excess_ranges(&inventory.repair_epochs),
             certificate_weight: node.local.certificates.get_announced_weight(),
             load: self.current.load,
@@ -125,11 +127,14 @@ impl Announcer {
         self.withheld_epochs.iter().for_each(|epochs| next.slice_epochs.remove(epochs.clone()));
         disputed_copy.into_iter().for_each(|epoch| next.slice_epochs.remove(epoch..epoch + 1));
         if !inventory.archived_epochs.is_empty() {
-            (next.slice, next.slice_epochs) = (ARCHIVE_SLICE, limit_ranges(&inventory.archived_epochs));
+            (next.slice, next.slice_epochs) = (ARCHIVE_SLICE, inventory.archived_epochs.clone());
         }
         let key_claims =
             KeyClaims::new(inventory, node.local.certificates.status.copied_certificate_count > 0);
-        let window_heights = limit_ranges(&window_heights);
+        let is_new_page = self.pages.limit_sets(
+            node,
+            [&mut next.slice_epochs, &mut next.raw_heights, &mut next.manifest_epochs, &mut window_heights],
+        );
         if next == self.current && key_claims == self.key_claims && window_heights == self.window_heights {
             return;
         }
@@ -148,6 +153,7 @@ impl Announcer {
         let has_pruned = std::mem::replace(&mut self.first_raw_height, first_raw_height) != first_raw_height
             || std::mem::replace(&mut self.has_window, !self.window_heights.is_empty()) != self.has_window;
         if has_pruned
+            || is_new_page
             || next.manifest_epochs != self.current.manifest_epochs
             || next.repair_epochs != self.current.repair_epochs
             || next.join_state != self.current.join_state
@@ -453,8 +459,11 @@ impl Announcer {
         fetcher: &mut Fetcher,
         actions: &mut Actions,
     ) {
-        self.report_clock(node, peering, actions);
         let now = node.get_time();
+        if self.pages.is_next_page_due(now) {
+            self.refresh(node);
+        }
+        self.report_clock(node, peering, actions);
         if self.get_next_timeout().is_none_or(|timeout| now < timeout) {
             return;
         }
@@ -503,9 +512,4 @@ fn merge_excess_ranges(set: &RangeSet<u64>) -> RangeSet<u64> {
     let excess = set.iter().nth(MAX_ANNOUNCED_RANGES - 1).zip(set.last());
     let merged = excess.map(|(first, last)| first.start..last.end);
     set.iter().take(MAX_ANNOUNCED_RANGES - 1).cloned().chain(merged).collect()
-}
-
-/// The first ranges of `set` and its last one, which holds the newest blocks.
-fn limit_ranges(set: &RangeSet<u64>) -> RangeSet<u64> {
-    set.iter().take(MAX_ANNOUNCED_RANGES - 1).chain(set.last()).cloned().collect()
 }

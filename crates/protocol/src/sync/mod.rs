@@ -11,6 +11,7 @@ mod load;
 pub(crate) mod needs;
 mod offer_probe;
 mod partial_bodies;
+mod range_pages;
 pub(crate) mod raw_budget;
 pub(crate) mod readiness;
 mod scarce_bodies;

@@ -1,6 +1,7 @@
 //! The state machine against scripted peers and executors, in virtual time.
 
 mod anchor;
+mod announcements;
 mod audit;
 mod availability;
 mod branches;
