@@ -30,6 +30,8 @@ const MIN_HEDGED_AGE_BLOCK_COUNT: u64 = 3;
 /// Its last pieces are hedged if they take this many typical latencies.
 const MAX_HEDGED_PIECE_COUNT: u32 = 4;
 const HEDGED_LATENCY_COUNT: f64 = 2.0;
+/// A joiner needs none of this many newest bodies to become ready. They are half of the lag that readiness allows.
+const OPTIONAL_BLOCK_COUNT: u64 = 7;
 
 /// What is requested or with the executor.
 #[derive(Debug, Default)]
@@ -81,10 +83,12 @@ impl BodyFetcher {
         let missing = Vec::from_iter(ranges.iter().flat_map(|heights| raw_heights.gaps(heights)));
         let gaps = Vec::from_iter(missing.iter().flat_map(|heights| claims.whole_heights.gaps(heights)));
         let Some(start) = gaps.iter().map(|gap| gap.start).min() else { return };
-        let holders = fetcher.peers.list_connections(|peer| {
-            peer.announcement.raw_heights.last().is_some_and(|heights| heights.end > start)
-                || peer.piece_offers.find_height(&(start..u64::MAX)).is_some()
+        let holders = fetcher.peers.iter().filter(|&(connection, peer)| {
+            (peer.announcement.raw_heights.last().is_some_and(|heights| heights.end > start)
+                || peer.piece_offers.find_height(&(start..u64::MAX)).is_some())
+                && !(self.is_rebuilding && is_reserved_for_droplets(fetcher, connection, peer))
         });
+        let holders = Vec::from_iter(holders.map(|(connection, _)| connection));
         let max_bytes = match priority {
             Priority::Urgent => self.window_body_bytes + node.config.payload_limits.body_bytes,
             _ => self.window_body_bytes.max(node.config.payload_limits.body_bytes),
@@ -102,9 +106,12 @@ impl BodyFetcher {
             probe_height: self.probe.get_active_height(),
             max_bytes,
             load,
+            is_rebuilding: self.is_rebuilding,
             priority,
         };
-        assignment.request_scarce_parts(&mut self.lengths, &gaps, &mut self.scarce_request_ids);
+        if !self.is_rebuilding {
+            assignment.request_scarce_parts(&mut self.lengths, &gaps, &mut self.scarce_request_ids);
+        }
         let gaps = Vec::from_iter(gaps.iter().flat_map(|gap| assignment.claims.whole_heights.gaps(gap)));
         gaps.into_iter().for_each(|gap| assignment.request_gap(&mut self.lengths, gap));
     }
@@ -127,9 +134,30 @@ struct Assignment<'a> {
     /// This node's load.
     load: Load,
     priority: Priority,
+    /// See [`BodyFetcher::is_rebuilding`].
+    is_rebuilding: bool,
 }
 
 impl Assignment<'_> {
+    /// The height from which `peer` is asked for no body. A joiner takes the optional bodies only from idle uplinks.
+    fn get_end_height(&self, peer: &Peer) -> u64 {
+        let local = &self.node.local;
+        if self.is_rebuilding && peer.announcement.load != Load::Idle {
+            local
+                .get_next_height()
+                .saturating_sub(OPTIONAL_BLOCK_COUNT)
+                .max(local.get_unsealed_heights().start)
+        } else {
+            u64::MAX
+        }
+    }
+
+    /// The holders that may be asked for the body at `height`.
+    fn iter_sources(&self, height: u64) -> impl Iterator<Item = (ConnectionId, &Peer)> {
+        let holders = self.fetcher.peers.iter_listed(&self.holders);
+        holders.filter(move |(_, peer)| height < self.get_end_height(peer))
+    }
+
     /// Gives each free source the requests for what it alone offers, and adds their ids to `ids`.
     fn request_scarce_parts(
         &mut self,
@@ -200,9 +228,14 @@ impl Assignment<'_> {
             && let Some(lengths) = lengths.get_or_load(self.node, self.actions, height)
         {
             let lengths = &lengths[..lengths.len().min((gap.end - height) as usize)];
-            // A new block is due at once, and an older one when the bodies after it could have arrived.
+            // A new block is due at once, and an older one when the bodies after it could have arrived. Nothing waits for either
+            // during a rebuild.
             let is_new = height + MAX_NEW_BLOCK_COUNT >= self.node.local.get_next_height();
-            let due_bytes = if is_new { 0 } else { self.max_bytes.min(lengths.iter().sum()) };
+            let due_bytes = match (self.is_rebuilding, is_new) {
+                (true, _) => self.max_bytes,
+                (false, true) => 0,
+                (false, false) => self.max_bytes.min(lengths.iter().sum()),
+            };
             gap.start = height + 1;
             let is_requested = match PieceLayout::new(lengths[0], self.node.config.split_alignment) {
                 Some(layout) => self.request_pieces(height, layout, due_bytes),
@@ -228,7 +261,10 @@ impl Assignment<'_> {
         let mut end = gap.end;
         let holders = peers.iter_listed(&self.holders);
         for (connection, peer) in holders.filter(|(_, peer)| peers.is_last_resort(peer) == is_last_resort) {
-            let heights = gap.start..end;
+            let heights = gap.start..end.min(self.get_end_height(peer));
+            if heights.is_empty() {
+                continue;
+            }
             let offers = [
                 find_offer(peer, &heights).map(|offer| offer.start),
                 peer.piece_offers.find_height(&heights),
@@ -252,7 +288,8 @@ impl Assignment<'_> {
             Need { due_bytes, ..Need::new(Requester::Bodies, self.priority, request, byte_count) }
         };
         let sources =
-            self.fetcher.peers.list_connections(|peer| peer.announcement.raw_heights.contains(&height));
+            self.iter_sources(height).filter(|(_, peer)| peer.announcement.raw_heights.contains(&height));
+        let sources = Vec::from_iter(sources.map(|(source, _)| source));
         self.fetcher.get_engine(self.node, self.actions).fetch_part(
             create_need(&heights),
             &sources,
@@ -309,11 +346,10 @@ impl Assignment<'_> {
         if missing_pieces == 0 {
             return true;
         }
-        let (now, peers) = (self.node.get_time(), &self.fetcher.peers);
+        let now = self.node.get_time();
         // A peer that is far behind gives a follower only the pieces that no other reliable peer offers.
         let is_behind = |peer: &Peer| peer.is_syncing() && self.load != Load::Syncing;
-        let offers =
-            peers.iter_listed(&self.holders).map(|(source, peer)| (source, peer, peer.get_pieces(height)));
+        let offers = self.iter_sources(height).map(|(source, peer)| (source, peer, peer.get_pieces(height)));
         let offers = Vec::from_iter(offers.filter(|(.., pieces)| pieces & missing_pieces != 0));
         let common_pieces = (offers.iter().filter(|(_, peer, _)| peer.is_reliable(now) && !is_behind(peer)))
             .fold(0, |union, (.., pieces)| union | pieces);
@@ -349,6 +385,14 @@ impl Assignment<'_> {
         }
         missing_pieces & common_pieces == 0
     }
+}
+
+/// Whether a body from `peer` would delay a droplet, which has fewer sources. A loaded peer that can be dialed has the
+/// droplet requests of many other joiners.
+fn is_reserved_for_droplets(fetcher: &Fetcher, connection: ConnectionId, peer: &Peer) -> bool {
+    let mut droplet_claims = fetcher.requests.iter_source_claims(Requester::Rebuild, connection..=connection);
+    peer.announcement.load == Load::Serving
+        && (peer.info.is_outbound && !peer.info.is_introduced || droplet_claims.next().is_some())
 }
 
 /// The number of the first bodies with `lengths` that one request covers.

@@ -42,6 +42,9 @@ pub(crate) struct BodyFetcher {
     pub(super) window_body_bytes: u64,
     /// See [`BodyBudget::peak_bytes`](super::body_budget::BodyBudget::peak_bytes).
     pub(super) peak_body_bytes: u64,
+    /// Whether the node is far behind and fetches droplets, and nothing waits for a body. It then leaves them the loaded
+    /// uplinks (`journal/joiner-bodies.md`).
+    pub(super) is_rebuilding: bool,
 }
 
 impl BodyFetcher {
@@ -169,6 +172,12 @@ impl BodyFetcher {
         } else {
             start
         };
+        self.is_rebuilding = load == Load::Syncing
+            && needs.is_any_urgent(&needs.coded_epochs)
+            && streams.iter_heights().all(|(_, heights)| heights.start < start)
+            && needs.raw_epochs.iter().all(|epoch| needs.window.epochs.contains(epoch))
+            // The raw fetch of a sealed epoch ends if it makes no progress.
+            && (needs.raw_epochs.is_empty() || fetcher.requests.iter_claims(Requester::Bodies).next().is_some());
         self.deferred_heights = needs.window.list_heights(node, start..middle);
         self.window_body_bytes =
             needs.window.get_body_bytes(node, !needs.coded_epochs.is_empty(), needs.reads.spare_bytes);

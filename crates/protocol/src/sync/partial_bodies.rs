@@ -87,7 +87,7 @@ impl PartialBodies {
         });
     }
 
-    /// Tells each subscriber of the new pieces that it may lack.
+    /// Tells each subscriber of the new pieces that it may lack. One that is far behind can wait for the whole body.
     pub(super) fn offer_pieces(&mut self, node: &NodeState, fetcher: &Fetcher, actions: &mut Actions) {
         let now = node.get_time();
         if now < self.next_offer_at {
@@ -101,7 +101,10 @@ impl PartialBodies {
             }
             self.next_offer_at = now + OFFER_INTERVAL;
             for (connection, peer) in fetcher.peers.iter() {
-                if peer.announcement.is_subscribed && new_pieces & !peer.get_pieces(height) != 0 {
+                if peer.announcement.is_subscribed
+                    && !peer.is_syncing()
+                    && new_pieces & !peer.get_pieces(height) != 0
+                {
                     actions.send_control(connection, Control::Pieces { height, pieces });
                 }
             }

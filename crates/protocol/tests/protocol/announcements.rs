@@ -49,7 +49,7 @@ fn every_intact_body_is_announced_in_turn_and_no_other() {
 fn withheld_epoch_does_not_raise_the_range_count_above_the_limit() {
     let mut inventory = Inventory { slice_epochs: create_fragmented_set(), ..Inventory::default() };
     inventory.slice_epochs.insert(0..11);
-    (inventory.disputed_epoch, inventory.key_copy_epochs) = (Some(5), [0..11].into());
+    (inventory.disputed_epoch, inventory.key_copy_epochs) = (Some(5), RangeSet::from_iter(Some(0..11)));
     let announcements = list_announcements(inventory);
     assert!(!announcements.is_empty());
     for announcement in announcements {

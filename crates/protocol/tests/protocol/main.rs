@@ -12,6 +12,7 @@ mod forks;
 mod gossip;
 mod history;
 mod join;
+mod joiner_bodies;
 mod manifest_keys;
 mod memory;
 mod parallel_decoders;

@@ -137,6 +137,16 @@ fn body_comes_from_several_peers_and_is_offered_only_to_subscribers_that_lack_it
 }
 
 #[test]
+fn subscriber_that_is_far_behind_is_offered_no_piece() {
+    let mut node = Follower::new(1, Some(1024));
+    node.add_peer(1, announce_bodies(0..1, Load::Idle));
+    node.add_peer(2, Announcement { is_subscribed: true, ..Announcement::default() });
+    node.add_peer(3, Announcement { is_subscribed: true, load: Load::Syncing, ..Announcement::default() });
+    node.run_for(2);
+    assert_eq!(node.offered_peers, [2].into());
+}
+
+#[test]
 fn body_with_a_flat_hash_is_requested_whole() {
     let mut node = Follower::new(1, None);
     node.add_peer(1, announce_bodies(0..1, Load::Idle));
