@@ -47,7 +47,7 @@ fn followers_behind_routers_catch_up_on_a_long_backlog() {
 fn followers_catch_up_on_a_backlog_of_whole_epochs() {
     let scenario_text =
         replace_values(&[("_s = 100", "_s = 200"), ("[ledger]", "[ledger]\nepoch_bytes = 4194304")]);
-    for seed in 1..=4 {
+    for seed in [1, 2, 3, 4, 9] {
         let lag = measure_median_lag(&scenario_text.replace("seed = 11", &format!("seed = {seed}")), 60.0);
         assert!(lag <= 10.0, "seed {seed}: the median lag is {lag}");
     }

@@ -17,6 +17,8 @@ use crate::state::node::NodeState;
 
 /// What a consumer may keep allocated: its delivery, and the pieces queued from the previous one.
 const CONSUMER_BYTES: u64 = 8 << 20;
+/// Lingering epochs leave one part in this many of the decode budget to raw bodies and reads.
+const LINGER_RESERVE_DIVISOR: u64 = 4;
 /// The store loses its turn once its epoch has stalled for this long.
 const MAX_STORE_STALL_TIME: Duration = Duration::from_secs(5);
 
@@ -53,6 +55,8 @@ pub(crate) struct Admission {
     pub(crate) read_ranges: Vec<Range<u64>>,
     /// Those of `whole_epochs` that only slow consumers claim. They yield to an audit or a repair.
     pub(crate) idle_epochs: Vec<u64>,
+    /// The complete epochs that stay in memory only to serve their symbols to other joiners.
+    pub(crate) lingering_epochs: Vec<u64>,
     /// The one of `whole_epochs` that has no memory, and is decoded on disk instead.
     pub(crate) disk_epoch: Option<u64>,
     /// The part of the decode budget that `whole_epochs` leave to an audit or a repair.
@@ -226,7 +230,27 @@ pub(crate) fn admit_epochs(
     let read_ranges = (windows.iter().filter(|window| !window.needs_rebuild && !is_served(window)))
         .filter_map(|window| window.chunk.clone().filter(|chunk| !raw_heights.contains(&chunk.start)))
         .collect();
-    Admission { whole_epochs, read_ranges, idle_epochs, disk_epoch, spare_bytes: free_bytes }
+    let reserve_bytes = coverage_bytes.max(node.config.decode_budget_bytes / LINGER_RESERVE_DIVISOR);
+    let may_linger = windows.iter().all(|window| window.is_output);
+    let mut lingering_epochs = Vec::new();
+    for epoch in rebuild.iter_demanded_epochs(node.get_time()).filter(|epoch| !whole_epochs.contains(epoch)) {
+        let epoch_bytes = local.get_epoch(epoch).map_or(0, |summary| summary.body_bytes);
+        if may_linger
+            && decoder_count + lingering_epochs.len() < MAX_OPEN_EPOCHS / 2
+            && free_bytes >= epoch_bytes + reserve_bytes
+        {
+            free_bytes -= epoch_bytes;
+            lingering_epochs.push(epoch);
+        }
+    }
+    Admission {
+        whole_epochs,
+        read_ranges,
+        idle_epochs,
+        lingering_epochs,
+        disk_epoch,
+        spare_bytes: free_bytes,
+    }
 }
 
 fn list_claims(window: &StreamWindow, rebuild: &Rebuild) -> impl Iterator<Item = (Claim, u64)> {

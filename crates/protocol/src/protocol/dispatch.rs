@@ -179,7 +179,11 @@ impl Protocol {
                 actions.send_control(connection, Control::Refuse { id, refusal })
             }
             Control::Request { id, request } => {
-                self.rebuild.note_request(&request);
+                self.rebuild.note_request(node.get_time(), &request);
+                // No tick would send the next offer of symbols.
+                if !self.rebuild.is_active() && self.rebuild.iter_complete_epochs().next().is_some() {
+                    self.schedule.request_droplets();
+                }
                 // The announced load follows the competition for the uplink.
                 if matches!(request, Request::Droplet { .. } | Request::ProvenDroplet { .. })
                     || self.serving.has_bulk_backlog()

@@ -179,8 +179,11 @@ impl BodyFetcher {
             // The raw fetch of a sealed epoch ends if it makes no progress.
             && (needs.raw_epochs.is_empty() || fetcher.requests.iter_claims(Requester::Bodies).next().is_some());
         self.deferred_heights = needs.window.list_heights(node, start..middle);
-        self.window_body_bytes =
-            needs.window.get_body_bytes(node, !needs.coded_epochs.is_empty(), needs.reads.spare_bytes);
+        self.window_body_bytes = needs.window.get_body_bytes(
+            node,
+            !needs.coded_epochs.is_empty() || !needs.lingering_epochs.is_empty(),
+            needs.reads.spare_bytes,
+        );
         // The last bodies of an epoch that has just been sealed come first.
         let local = &node.local;
         let iter_heights = |are_new: bool| {

@@ -7,7 +7,7 @@ use cistern_code::SLICE_DROPLET_COUNT;
 use rangemap::RangeSet;
 use rustc_hash::FxHashSet;
 
-use super::raw_budget::{is_reserve_exceeded, may_fetch_raw};
+use super::raw_budget::{is_reserve_exceeded, is_unsavable, may_fetch_raw};
 use super::window_fetch::WindowFetch;
 use super::{BodyFetcher, find_offer};
 use crate::history::admission::{Admission, Preemption, admit_epochs};
@@ -51,6 +51,8 @@ pub(crate) struct Needs {
     pub(crate) reserve_blocked_epochs: Vec<u64>,
     /// The parts of epochs that leaving peers hand over. Set by the caller.
     pub(crate) handover_heights: Vec<Range<u64>>,
+    /// See [`Admission::lingering_epochs`].
+    pub(crate) lingering_epochs: Vec<u64>,
     /// See [`Admission::disk_epoch`].
     pub(crate) disk_epoch: Option<u64>,
     pub(crate) reads: ReadNeeds,
@@ -106,22 +108,30 @@ impl Needs {
             self.window.epochs.clear();
         }
         // An epoch that the output turns out to need would be fetched twice.
-        let store_epochs =
-            iter_store_epochs(node, fetcher, rebuild, deferred_epochs, &self.preemption.postponed_epochs)
-                .filter(|&epoch| !streams.is_epoch_unscanned(&node.local, epoch));
+        let store_epochs = iter_store_epochs(
+            node,
+            peering,
+            fetcher,
+            rebuild,
+            deferred_epochs,
+            &self.preemption.postponed_epochs,
+        )
+        .filter(|&epoch| !streams.is_epoch_unscanned(&node.local, epoch));
         let checked_epoch = self.checked_epoch.filter(|&epoch| !node.local.has_all_bodies(epoch));
         let store_epochs = checked_epoch.into_iter().chain(store_epochs);
-        let Admission { whole_epochs, read_ranges, idle_epochs, disk_epoch, spare_bytes } = admit_epochs(
-            node,
-            fetcher,
-            streams,
-            rebuild,
-            slices,
-            store_epochs,
-            &self.window.epochs,
-            &self.preemption,
-        );
-        (self.disk_epoch, self.reads.spare_bytes) = (disk_epoch, spare_bytes);
+        let Admission { whole_epochs, read_ranges, idle_epochs, lingering_epochs, disk_epoch, spare_bytes } =
+            admit_epochs(
+                node,
+                fetcher,
+                streams,
+                rebuild,
+                slices,
+                store_epochs,
+                &self.window.epochs,
+                &self.preemption,
+            );
+        (self.lingering_epochs, self.disk_epoch, self.reads.spare_bytes) =
+            (lingering_epochs, disk_epoch, spare_bytes);
         self.idle_epochs = idle_epochs.into_iter().map(|epoch| epoch..epoch + 1).collect();
         (self.coded_epochs, self.raw_epochs, self.reads.ranges) = (Vec::new(), Vec::new(), read_ranges);
         self.reserve_blocked_epochs.clear();
@@ -159,7 +169,7 @@ impl Needs {
                 && rebuild.get_stall_time(node.get_time(), epoch).is_none_or(|time| time < LOADED_STALL_TIME);
             let is_raw_preferred = is_raw_trusted
                 && has_disk_space
-                && !rebuild.has_fetch(epoch)
+                && (!rebuild.has_fetch(epoch) || is_retained(epoch) && !rebuild.is_worth_keeping(epoch))
                 && !is_prunable
                 && !is_raw_too_slow
                 && (is_raw_preferred(node, fetcher, epoch)
@@ -170,7 +180,7 @@ impl Needs {
             }
             if is_raw_preferred
                 || has_disk_space
-                    && self.needs_raw_fallback(node, fetcher, rebuild, epoch)
+                    && self.needs_raw_fallback(node, fetcher, rebuild, epoch, is_retained(epoch))
                     && !(is_prunable && self.is_held_back_by_output(node, streams, rebuild, epoch))
                     && may_fetch_raw(node, peering, fetcher, epoch, &self.raw_epochs, is_queued)
             {
@@ -194,8 +204,22 @@ impl Needs {
     /// Whether to add raw bodies to the peel of `epoch`, which is the last of `coded_epochs`.
     ///
     /// A peel usually stalls only because its holders are busy, also with the requests for earlier epochs. Bodies
-    /// would then put an epoch on disk that the network has saved.
-    fn needs_raw_fallback(&self, node: &NodeState, fetcher: &Fetcher, rebuild: &Rebuild, epoch: u64) -> bool {
+    /// would then put an epoch on disk that the network has saved. One that `is_retained` ends there anyway, and need not
+    /// stall first: peers that exchange symbols keep a peel busy that their droplets cannot finish.
+    fn needs_raw_fallback(
+        &self,
+        node: &NodeState,
+        fetcher: &Fetcher,
+        rebuild: &Rebuild,
+        epoch: u64,
+        is_retained: bool,
+    ) -> bool {
+        if is_retained
+            && !rebuild.is_complete(epoch)
+            && count_offered_droplets(fetcher, epoch) < node.config.coding.symbol_count.into()
+        {
+            return true;
+        }
         let get_stall_time = |epoch| rebuild.get_stall_time(node.get_time(), epoch);
         let has_enough_droplets = has_enough_droplets(node, fetcher, epoch);
         let min_stall_time = if has_enough_droplets { SUPPLIED_STALL_TIME } else { CODED_STALL_TIME };
@@ -270,6 +294,7 @@ pub(crate) fn list_unverified_epochs(node: &NodeState) -> Vec<Range<u64>> {
 /// The slices of `deferred_epochs` are being copied. A rebuild of one that has started continues.
 fn iter_store_epochs(
     node: &NodeState,
+    peering: &Peering,
     fetcher: &Fetcher,
     rebuild: &Rebuild,
     deferred_epochs: &RangeSet<u64>,
@@ -295,7 +320,7 @@ fn iter_store_epochs(
         // An older epoch in progress stays first until memory admits one of these, or it would lose its symbols.
         let (open_epochs, unopened_epochs): (Vec<_>, Vec<_>) =
             unencoded_epochs.into_iter().partition(|&epoch| rebuild.has_fetch(epoch));
-        let older_epoch = rebuild.iter_open_epochs().next().filter(|_| open_epochs.is_empty());
+        let older_epoch = rebuild.iter_open_epochs().find(is_needed).filter(|_| open_epochs.is_empty());
         promoted_epochs
             .extend(older_epoch.into_iter().chain(open_epochs).chain(unopened_epochs).filter(is_needed));
     }
@@ -310,6 +335,8 @@ fn iter_store_epochs(
     let partial_epochs = local.iter_partial_raw_epochs().filter(|&epoch| {
         let can_complete = || {
             has_enough_droplets(node, fetcher, epoch)
+                // A rebuild visits in turn the holders that cannot all be connected.
+                || !node.config.has_sockets_for_holders() && !is_unsavable(node, peering, fetcher, epoch)
                 || (!rebuild.is_complete(epoch) && is_raw_preferred(node, fetcher, epoch))
         };
         local.has_slice(epoch) && node.get_proof(epoch).is_none() && can_complete()

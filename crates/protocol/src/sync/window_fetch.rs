@@ -96,7 +96,7 @@ impl WindowFetch {
             let has_bodies = |peer: &Peer| peer.unsaved_heights.gaps(&old_heights).next().is_none();
             !old_heights.is_empty()
                 && local.get_inventory().raw_heights.gaps(&old_heights).next().is_some()
-                && !rebuild.has_fetch(epoch)
+                && !rebuild.is_worth_keeping(epoch)
                 && is_offered(epoch, &|peer| {
                     (has_bodies(peer) || peer.has_slice(epoch)).then(|| has_bodies(peer))
                 })

@@ -15,17 +15,34 @@ const TOLERANCE_DIVISOR: u64 = 32;
 const MAX_FAILURE_DELAY: Duration = Duration::from_secs(150);
 /// The limit while a stream other than the output waits. That stream ends after a few further failures.
 const MAX_AWAITED_FAILURE_DELAY: Duration = Duration::from_secs(10);
-/// How long the last epoch of a rebuild keeps serving its symbols.
+/// How long a complete epoch waits for the partners of a crowd to request its symbols.
 const LINGER_TIME: Duration = Duration::from_secs(5);
+/// How long it waits after such a request from any peer, and how long requests can keep it in memory.
+const REQUEST_LINGER_TIME: Duration = Duration::from_secs(30);
+const MAX_LINGER_TIME: Duration = Duration::from_mins(10);
 
 impl Rebuild {
-    /// Closes the decoders that are not among `epochs`, that must start again, or that the first epoch displaces.
+    /// The complete epochs whose symbols other joiners still need, latest first. Those would otherwise wait for the
+    /// slowest holders, to get what this node has just discarded.
+    pub(crate) fn iter_demanded_epochs(&self, now: Duration) -> impl Iterator<Item = u64> {
+        let is_demanded = move |fetch: &&EpochFetch| {
+            now < fetch.progress_at + LINGER_TIME && self.holders.crowd.iter_partners().next().is_some()
+                || now < fetch.progress_at + MAX_LINGER_TIME
+                    && fetch.requested_at.is_some_and(|requested_at| now < requested_at + REQUEST_LINGER_TIME)
+        };
+        let fetches = self.fetches.values().rev().filter(|fetch| fetch.is_complete() && !fetch.is_on_disk);
+        fetches.filter(is_demanded).map(|fetch| fetch.epoch)
+    }
+
+    /// Closes the decoders that are not among `epochs` or `lingering_epochs`, that must start again, or that the first
+    /// epoch displaces.
     pub(super) fn close_unneeded_fetches(
         &mut self,
         node: &NodeState,
         fetcher: &mut Fetcher,
         actions: &mut Actions,
         epochs: &[u64],
+        lingering_epochs: &[u64],
         disk_epoch: Option<u64>,
     ) {
         // The status names the cause for the whole delay.
@@ -40,16 +57,8 @@ impl Rebuild {
         self.restarted.retain(|epoch, _| epochs.contains(epoch));
         let displaced_epoch =
             self.find_displaced_epoch(node, epochs).filter(|_| epochs.first() != disk_epoch.as_ref());
-        // The partners of a crowd would otherwise wait for the slowest holders, to get what this node has just discarded.
-        let is_lingering = |fetch: &EpochFetch| {
-            epochs.is_empty()
-                && fetch.is_complete()
-                && 2 * fetch.get_total_bytes() <= node.config.decode_budget_bytes
-                && self.holders.crowd.iter_partners().next().is_some()
-                && node.get_time() < fetch.progress_at + LINGER_TIME
-        };
         let is_unneeded = |fetch: &&EpochFetch| {
-            !epochs.contains(&fetch.epoch) && !is_lingering(fetch)
+            !epochs.contains(&fetch.epoch) && !lingering_epochs.contains(&fetch.epoch)
                 || displaced_epoch == Some(fetch.epoch)
                 || disk_epoch == Some(fetch.epoch) && !fetch.is_on_disk
         };

@@ -127,6 +127,8 @@ pub(super) struct EpochFetch {
     pub(super) progress_at: Duration,
     /// When the partners of a crowd were last told of the symbols.
     pub(super) offered_at: Duration,
+    /// When a peer last requested a symbol.
+    pub(super) requested_at: Option<Duration>,
 }
 
 impl EpochFetch {
@@ -157,6 +159,7 @@ impl EpochFetch {
             progress: ProgressWatch::default(),
             progress_at: node.get_time(),
             offered_at: node.get_time(),
+            requested_at: None,
         };
         fetcher.peers.iter().for_each(|(connection, _)| fetch.update_holder(fetcher, connection));
         fetch
@@ -239,10 +242,8 @@ impl EpochFetch {
             slice: peer.has_slice(self.epoch).then_some(peer.announcement.slice),
             repair_droplets: fetcher.repair_lists.get_droplets(self.epoch, connection).to_vec(),
         });
-        if claim.as_ref().is_none_or(|claim| claim.slice.is_some()) {
-            self.symbol_offers.remove(&connection);
-        }
         if claim.is_none() {
+            self.symbol_offers.remove(&connection);
             self.pool.remove_peer(connection);
         }
         if !self.is_complete() && self.offers.set_claim(&mut self.plan, connection, claim.unwrap_or_default())

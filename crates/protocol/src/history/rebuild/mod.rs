@@ -39,6 +39,9 @@ use crate::wire::ids::ConnectionId;
 use crate::wire::job::{LocalError, OpenedDecoder};
 use crate::wire::message::Request;
 
+/// A change to raw bodies may discard one downloaded droplet for this many symbols.
+const DISCARDED_SYMBOL_DIVISOR: usize = 16;
+
 #[derive(Default)]
 pub(crate) struct Rebuild {
     /// Whether the last pass left room in the link's window, the decoders' queue and memory.
@@ -127,6 +130,14 @@ impl Rebuild {
     /// The droplets that have arrived and cannot be verified yet, up to the bytes that their epochs lack.
     pub(crate) fn count_retained_bytes(&self) -> u64 {
         self.fetches.values().map(|fetch| fetch.get_retained_bytes().min(fetch.get_unknown_bytes())).sum()
+    }
+
+    /// Whether the decoder of `epoch` is complete, or has downloaded so much that a change to raw bodies must not close it.
+    pub(crate) fn is_worth_keeping(&self, epoch: u64) -> bool {
+        self.fetches.get(&epoch).is_some_and(|fetch| {
+            let droplet_count = fetch.verified_sources.len() + fetch.retained_count;
+            fetch.is_complete() || droplet_count > usize::from(fetch.symbol_count) / DISCARDED_SYMBOL_DIVISOR
+        })
     }
 
     pub(crate) fn is_mostly_decoded(&self, epoch: u64) -> bool {

@@ -32,20 +32,21 @@ const MAX_REPLACED_LINK_SHARE: f64 = 0.02;
 const MAX_WAIT_S: f64 = 3.0;
 
 impl Rebuild {
-    /// Works on `epochs`, which are in order of priority, and closes all other decoders. `disk_epoch` is the one of them
-    /// that has no memory.
+    /// Works on `epochs`, which are in order of priority, and closes all other decoders but those of
+    /// `lingering_epochs`. `disk_epoch` is the one of `epochs` that has no memory.
     pub(crate) fn poll(
         &mut self,
         node: &NodeState,
         fetcher: &mut Fetcher,
         actions: &mut Actions,
         epochs: &[u64],
+        lingering_epochs: &[u64],
         disk_epoch: Option<u64>,
         streams: &Streams,
         is_tick: bool,
     ) {
         let free_joiners = Vec::from_iter(self.free_joiners.drain(..));
-        self.close_unneeded_fetches(node, fetcher, actions, epochs, disk_epoch);
+        self.close_unneeded_fetches(node, fetcher, actions, epochs, lingering_epochs, disk_epoch);
         let active_epochs = self.divide_memory(node, fetcher, actions, epochs, disk_epoch, streams);
         let Some(first_epoch) = active_epochs.first() else { return };
         if is_tick {
@@ -133,7 +134,8 @@ impl Rebuild {
         committed_bytes += self.closing.iter().map(|(_, byte_count)| byte_count).sum::<u64>();
         let mut active_epochs = Vec::new();
         let is_store_ready = self.retry_at <= node.get_time() && !node.slice_backlog.is_full(&node.config);
-        let mut may_open = self.iter_complete_epochs().count() < MAX_WAITING_EPOCHS;
+        let mut may_open =
+            self.iter_complete_epochs().filter(|epoch| epochs.contains(epoch)).count() < MAX_WAITING_EPOCHS;
         for (position, &epoch) in epochs.iter().enumerate() {
             let free_bytes = node.config.decode_budget_bytes.saturating_sub(committed_bytes);
             let is_unlimited = position == 0 && self.closing.is_empty();

@@ -74,9 +74,12 @@ impl Rebuild {
     }
 
     /// Makes the next offer due at once if `request` took up one, so that offers multiply until the uplink is full.
-    pub(crate) fn note_request(&mut self, request: &Request) {
-        if matches!(request, Request::Droplet { droplet, .. } if droplet.get_symbol().is_some()) {
+    pub(crate) fn note_request(&mut self, now: Duration, request: &Request) {
+        if let Request::Droplet { epoch, droplet } = request
+            && droplet.get_symbol().is_some()
+        {
             self.next_offer_at = Duration::ZERO;
+            self.fetches.entry(*epoch).and_modify(|fetch| fetch.requested_at = Some(now));
         }
     }
 

@@ -71,6 +71,7 @@ impl Protocol {
             fetcher,
             actions,
             &self.needs.coded_epochs,
+            &self.needs.lingering_epochs,
             self.needs.disk_epoch,
             &self.streams,
             is_tick,

@@ -212,6 +212,7 @@ impl Protocol {
             || local.get_first_missing_height() < local.get_next_height()
             || self.streams.has_undelivered_blocks(local)
             || !(self.needs.coded_epochs.is_empty() && self.needs.raw_epochs.is_empty())
+            || !self.needs.lingering_epochs.is_empty()
             || local.certificates.first_missing_height.is_some()
             || !local.get_inventory().draft_epochs.is_empty()
             || self.load.get_load() != Load::Idle

@@ -86,3 +86,16 @@ fn partly_raw_epoch_is_pruned_and_never_completed() {
     );
     assert_eq!(network.pruned_epochs, [0]);
 }
+
+#[test]
+fn partly_raw_epoch_is_rebuilt_from_more_holders_than_can_be_connected() {
+    for (holder_count, is_rebuild_expected) in [(220, true), (40, false)] {
+        let mut network = Network::with_config(1, create_inventory(0..1), |config| {
+            (config.coding.symbol_count, config.coding.min_saved_slices) = (1024, 200);
+            config.peering.limit_connections(MIN_CONNECTION_LIMIT);
+        });
+        network.add_holders(0..1, Busy);
+        add_listeners(&mut network, 1..holder_count, Busy).run_for(5);
+        assert_eq!(network.count_droplet_requests() > 0, is_rebuild_expected, "{holder_count} holders");
+    }
+}

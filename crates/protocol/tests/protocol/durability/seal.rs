@@ -1,6 +1,8 @@
 //! A joiner downloads no byte twice when an epoch is sealed, saved and pruned during its join.
 
-use cistern_code::EpochSummary;
+use std::time::Duration;
+
+use cistern_code::{DropletId, EpochSummary};
 use cistern_protocol::*;
 
 use super::network::Behavior::*;
@@ -123,4 +125,30 @@ fn failing_output_stores_no_pruned_epoch_raw_until_its_next_block_is_overdue() {
     assert_eq!(count_body_requests(&network), 0);
     network.run_for(30);
     assert_eq!(network.inventory.raw_heights, create_set(0..2));
+}
+
+#[test]
+fn finished_epoch_stays_open_only_while_peers_request_its_symbols_and_memory_is_free() {
+    // Returns whether a stream at `read_at_s` downloads the epoch again.
+    let is_closed = |request_times_s: &[u64], budget_epoch_count: u64, read_at_s: u64| {
+        let mut network = Network::with_config(1, Inventory::default(), |config| {
+            config.decode_budget_bytes = budget_epoch_count * config.coding.epoch_bytes;
+        });
+        network.answers_pings = true;
+        network.add_holders(0..30, Late(Duration::from_secs(4)));
+        for time_s in 0..read_at_s {
+            if request_times_s.contains(&time_s) {
+                let request = Request::Droplet { epoch: 0, droplet: DropletId::new_symbol(0) };
+                network.events.push(receive_control(Control::Request { id: RequestId(time_s), request }));
+            }
+            network.run_for(1);
+        }
+        assert!(network.inventory.slice_epochs.contains(&0));
+        network.requests.clear();
+        network.events.push(Event::StreamOpened { stream: StreamId(1), heights: 0..BLOCKS_PER_EPOCH });
+        network.run_for(1).count_droplet_requests() > 0
+    };
+    assert!(!is_closed(&[3, 20], 3, 40));
+    assert!(is_closed(&[], 3, 20) && is_closed(&[3], 3, 40) && is_closed(&[3, 20], 1, 40));
+    assert!(is_closed(&Vec::from_iter((3..640).step_by(20)), 3, 640));
 }
