@@ -17,7 +17,8 @@
 - **Cost:** a drain with needed repair droplets downloads what minting them did, and does not end while such an epoch cannot be rebuilt. One request for each interval
   of unsaved shards. A node with shards always needs an audit or a successor with its slice id.
 - **What remains:** the audit takes the holders' count of certificates on their word, and newer raw certificates can hide a few missing intervals in that count.
-  A successor with only a shard of another bundle never passes.
+  A successor with only a shard of another bundle never passes. Nor does one that has only a shard of certificates which the node has raw, once the network is too
+  small for the node to prune them. That stall is in the older readback of raw certificates, and lasted the 4 minutes of one run with 105 nodes.
 - **Tests:** `successor_must_send_back_true_repair_droplets`, `successor_must_send_back_the_bodies_that_replace_repair_droplets`,
   `successor_must_send_back_a_shard_or_the_certificates`, `shards_stay_in_the_custody_while_the_holders_of_saved_slices_announce_none`,
-  `shards_stay_in_the_custody_of_a_node_with_all_bodies`, `only_an_intact_shard_of_the_same_bundle_matches`; `checks/regressions/drain_reads_back_repairs.py`.
+  `shards_stay_in_the_custody_of_a_node_with_all_bodies`, `only_an_intact_shard_of_the_same_bundle_matches`; `checks/regressions/drain_reads_back_repairs.py` and `drains_end_among_copies.py`.

@@ -26,3 +26,4 @@ copying 1.2% of history download all of it to leave. Certificate shards are rele
 
 - **Tests:** `copies_under_manifest_keys_release_an_encoded_slice_only_after_a_proof`, `failed_proofs_make_a_leaving_node_store_only_one_epoch_raw` and
   `holders_that_declare_copies_or_no_shards_do_not_end_the_audit_of_a_drain`. `copies_under_manifest_keys_release_no_copied_slice` is expected to fail.
+  In `checks/regressions/drains_end_among_copies.py`, with 122 nodes on two cores, the default drain of a copier took 15 s, and that of an importer, which rebuilt one epoch of 9 MB, 21 s.
