@@ -18,6 +18,9 @@ Measured with 24 processes, 8 of them lying, and 379 epochs of 16 MiB: 5.8 s wit
 | `--network` | 5.6 s | 41.9 s | 8.4 s | 55 |
 | `--archive`, including 20 GB of sparse file read twice | 1.2 s | 60.3 s | 27.0 s | 34 |
 
+`--archive` has since come to need [a whole droplet of each epoch](bugs/one_delivery_covers_withheld_epoch.md). With 400 epochs on two shared cores, one run each,
+that lowered its rate from 26.6 to 21.3 epochs a second. Both miss the script's 30, which was not run at its own size.
+
 The rate with 200 holders, which is that script's control, was not measured. With 330 nodes on two cores, three epochs took 9 s.
 
 With 280 nodes on 240 ids and no manifests, the fallback audit proved an epoch in 15 s, and found it at risk once one id had left. Its
@@ -35,7 +38,7 @@ cistern verify --genesis genesis.toml --peer seed.example:7410 --archive archive
 
 | Command | Checks each sample against | Download for each epoch | Verdict |
 | --- | --- | --- | --- |
-| `--archive` | The archive's bodies | 256 bytes from each holder | `saved`, which also covers the certificates, or `not saved` |
+| `--archive` | The archive's bodies | 256 bytes and a whole droplet from each holder | `saved`, which also covers the certificates, or `not saved` |
 | `--network` | The epoch's [manifest](../docs/manifests.md) | 1.7 KB from each holder, and the manifest | `safe`, `at risk` or `not checked yet` |
 | `--network`, where that gives no proof | The headers, by an [audit](../docs/monitoring.md#coverage) | About a third of the epoch | The same |
 

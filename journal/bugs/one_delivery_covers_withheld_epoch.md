@@ -7,6 +7,7 @@
 - **Fix, for `verify --archive`:** a holder counts for an epoch only with a droplet of that epoch. So that a slow link finishes a challenge within its 10 minutes, only as many
   epochs are challenged at once as need 128 MiB of droplets: 2 by default. A check does not resume one of an earlier version.
 - **Cost:** the check downloads 20 to 26% of the archive, about 3 TB for 14 TB, which the dialable holders upload. That takes 7 hours at 1 Gbit/s, by calculation.
+  With small epochs it is [a fifth slower](../verify-network.md).
 - **Still open** for prunes and `verify --network`:
 
   | Option, by argument | Why not |
@@ -17,4 +18,4 @@
 
   No option stops a liar that serves every request until the deletion, so the loss bound counts all of these toward the 40%.
 - **Tests:** `holders_that_withhold_the_droplets_of_one_epoch_do_not_release_it_from_an_archive`. `checks/regressions/one_delivery_covers_withheld_epoch.py` is
-  expected to fail for the other two verdicts.
+  expected to fail for the other two verdicts; its `verify --archive` exits 3.
