@@ -76,17 +76,14 @@ impl Peering {
         let Some((Reverse(neighbor_count), opened_at, evicted)) = oldest_lease else {
             return Err(REFUSAL_REASON.to_owned());
         };
-        let is_entitled = now >= opened_at + LEASE_DURATION
-            // This node has requested the peer.
-            || introducer.is_some()
-            || neighbor_count > subnet_counts.get(&info.subnet).map_or(1, |count| count + 1)
-            // Release 0.2.0 expects to be admitted.
-            || capabilities & INBOUND_LEASES_CAPABILITY == 0;
-        if !is_entitled && now < self.last_eviction_at + FORCED_EVICTION_INTERVAL {
-            return Err(REFUSAL_REASON.to_owned());
-        }
-        // Any peer can omit the capability, and must not use up the evictions of the others that way.
-        if capabilities & INBOUND_LEASES_CAPABILITY != 0 {
+        // This node has requested an introduced peer, and release 0.2.0 expects to be admitted. Liars can be either, so
+        // neither uses up the evictions of the others.
+        if introducer.is_none() && capabilities & INBOUND_LEASES_CAPABILITY != 0 {
+            let is_entitled = now >= opened_at + LEASE_DURATION
+                || neighbor_count > subnet_counts.get(&info.subnet).map_or(1, |count| count + 1);
+            if !is_entitled && now < self.last_eviction_at + FORCED_EVICTION_INTERVAL {
+                return Err(REFUSAL_REASON.to_owned());
+            }
             self.last_eviction_at = now;
         }
         self.close_connection(now, evicted, EVICTION_REASON, actions);

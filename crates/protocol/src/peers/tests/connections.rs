@@ -8,7 +8,7 @@ use super::network::{Network, RTT, create_address};
 use crate::peers::bans::{BanList, MAX_BAN_COUNT};
 use crate::peers::{Demand, PeerInfo, PeeringStatus};
 use crate::wire::ids::{ConnectionId, PeerKey};
-use crate::wire::peering_message::PeeringMessage;
+use crate::wire::peering_message::{Introduction, PeeringMessage};
 
 fn create_pair() -> Network {
     let mut network = Network::default();
@@ -240,6 +240,21 @@ fn dialers_of_the_earlier_release_do_not_use_up_the_evictions_of_others() {
             hello.capabilities = 0;
         }
     }));
+    network.run_until(RTT * 5, |_| false);
+    add_client(&mut network);
+    network.run_until(RTT * 5, |_| false);
+    assert_eq!(list_clients(&network).range(81..).count(), 2);
+}
+
+#[test]
+fn introduced_peers_do_not_use_up_the_evictions_of_others() {
+    let mut network = create_full_node(80);
+    let index = add_client(&mut network);
+    let (key, introducer) = (network.nodes[index].peering.key, get_first_peer(&network, 0).0);
+    let introduction = Introduction { key, address: create_address(index), is_dialable: false };
+    network.call_node(0, |peering, now, actions| {
+        peering.start_attempt(now.monotonic, introducer, introduction, None, actions)
+    });
     network.run_until(RTT * 5, |_| false);
     add_client(&mut network);
     network.run_until(RTT * 5, |_| false);
