@@ -88,6 +88,7 @@ fn partly_raw_epoch_is_pruned_and_never_completed() {
 }
 
 #[test]
+
 fn partly_raw_epoch_is_rebuilt_from_more_holders_than_can_be_connected() {
     for (holder_count, is_rebuild_expected) in [(220, true), (40, false)] {
         let mut network = Network::with_config(1, create_inventory(0..1), |config| {
@@ -98,4 +99,16 @@ fn partly_raw_epoch_is_rebuilt_from_more_holders_than_can_be_connected() {
         add_listeners(&mut network, 1..holder_count, Busy).run_for(5);
         assert_eq!(network.count_droplet_requests() > 0, is_rebuild_expected, "{holder_count} holders");
     }
+}
+
+#[test]
+fn shard_of_a_witness_still_counts_after_a_second_visit() {
+    let mut network = create_certificate_holder();
+    network.full_listeners.extend(100..120);
+    add_listeners(&mut network, 1..120, Honest).run_for(3);
+    // An audit starts the tour again.
+    network.protocol.request_audit(Some(0));
+    network.run_for(9).full_listeners.clear();
+    assert!(network.dial_count > 200, "{}", network.dial_count);
+    assert_eq!(network.run_for(10).bundle_retentions, [BundleRetention::Shard]);
 }

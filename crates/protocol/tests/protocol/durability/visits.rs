@@ -8,6 +8,7 @@ use cistern_protocol::*;
 
 use super::network::Behavior::*;
 use super::network::*;
+use super::reached_peers::add_advertised_peer;
 use crate::certificates::harness::create_bundle;
 
 const REQUIRED_SLICE_COUNT: u32 = 80;
@@ -314,4 +315,42 @@ fn silent_witnesses_stay_in_the_total_until_they_have_left() {
         assert_eq!(network.run_for(550).bundle_retentions, [], "{dial_failure:?}");
         assert_eq!(!network.run_for(800).bundle_retentions.is_empty(), is_prune_expected, "{dial_failure:?}");
     }
+}
+
+/// Runs for `duration_s`, in which each dialed holder closes its connection after two seconds.
+fn run_with_short_connections(network: &mut Network, duration_s: u64) -> &mut Network {
+    let mut connection_counts = vec![1; 2];
+    for second in 0..duration_s as usize {
+        connection_counts.push(network.run_for(1).behaviors.len() as u64);
+        let connections = connection_counts[second] + 1..=connection_counts[second + 1];
+        network.events.extend(connections.map(|index| Event::Disconnected(ConnectionId(index))));
+    }
+    network
+}
+
+#[test]
+fn witnesses_without_a_shard_stay_in_the_total_when_all_connections_are_short() {
+    for behavior in [Corrupt, Silent, Busy] {
+        let mut network = create_certificate_holder(true);
+        let get_behavior = |index| if index % 15 < 7 { Honest } else { behavior };
+        network.listeners.extend((1..241).map(|index| (index, (index, get_behavior(index)))));
+        network.add_records(1..241);
+        assert_eq!(run_with_short_connections(&mut network, 60).bundle_retentions, [], "{behavior:?}");
+    }
+}
+
+#[test]
+fn witness_that_has_answered_on_a_closed_inbound_connection_counts_after_a_visit() {
+    let mut network = create_certificate_holder(true);
+    network.full_listeners.extend(1..120);
+    add_listeners(&mut network, 1..120, Honest).run_for(2);
+    let connections = Vec::from_iter((1..40).map(|index| add_advertised_peer(&mut network, index, index)));
+    for event in &mut network.events {
+        if let Event::Connected { connection, is_outbound, .. } = event {
+            *is_outbound &= !connections.contains(connection);
+        }
+    }
+    network.run_for(2).events.extend(connections.into_iter().map(Event::Disconnected));
+    network.full_listeners.clear();
+    assert_eq!(run_with_short_connections(&mut network, 15).bundle_retentions, [BundleRetention::Shard]);
 }

@@ -233,6 +233,10 @@ impl ShardFetch {
         missing_counts.min().unwrap_or(DATA_SHARD_COUNT)
     }
 
+    pub(super) fn has_asked(&self, source: ConnectionId) -> bool {
+        self.drawn_peers.contains(&source) || self.responses.has_response(source)
+    }
+
     pub(super) fn is_awaited(&self, source: ConnectionId) -> bool {
         self.awaited_peers.contains(&source)
     }

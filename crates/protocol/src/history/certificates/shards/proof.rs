@@ -26,7 +26,7 @@ use crate::witnesses::{Answer, Votes};
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Witness {
     pub(super) connection: ConnectionId,
-    key: PeerKey,
+    pub(super) key: PeerKey,
     /// How it counts if it holds a bundle.
     holder: Holder,
     is_temporary: bool,
@@ -56,6 +56,15 @@ impl Witness {
                 drawn_at: peer.connected_at,
             }
         })
+    }
+
+    /// Whether a later connection of the same key has withdrawn nothing that this one declared.
+    pub(super) fn is_current(&self, peer: &Peer) -> bool {
+        self.holder.response == Response::Verified
+            && !peer.is_temporary
+            && !peer.is_provisional()
+            && !peer.is_conflicting()
+            && peer.info.slice == self.holder.slice
     }
 }
 
@@ -162,9 +171,9 @@ impl Responses {
         interval: u64,
     ) -> Witnesses<'a> {
         let mut witnesses = Witnesses::list_connected(node, peering, fetcher, interval);
-        let connected_keys = BTreeSet::from_iter(fetcher.peers.iter().map(|(_, peer)| peer.info.key));
+        witnesses.witnesses.retain(|witness| !self.visited_witnesses.contains_key(&witness.key));
         let visited = (self.visited_witnesses.values().map(|&(witness, _)| witness))
-            .filter(|witness| !connected_keys.contains(&witness.key) && !peering.is_banned(witness.key));
+            .filter(|witness| !peering.is_banned(witness.key));
         witnesses.witnesses.extend(visited);
         witnesses.absent_witnesses =
             peering.list_absent_witnesses(|key| self.visited_witnesses.contains_key(&key));

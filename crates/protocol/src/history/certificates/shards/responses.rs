@@ -98,6 +98,7 @@ impl ShardGroup {
 
 #[derive(Clone, Copy, Debug)]
 struct Responder {
+    key: PeerKey,
     raw_heights: HeightMask,
     is_admitted: bool,
     claims_archive: bool,
@@ -108,7 +109,7 @@ pub(super) struct Responses {
     responders: BTreeMap<ConnectionId, Responder>,
     pub(super) groups: BTreeMap<BundleRoot, ShardGroup>,
     quota: Quota,
-    /// The witnesses whose visit the tour has closed, whether or not they have responded, each with the time of that.
+    /// The witnesses whose visit has ended, whether or not they have responded, each with the time of that.
     pub(super) visited_witnesses: BTreeMap<PeerKey, (Witness, Duration)>,
     visit_count: usize,
 }
@@ -125,7 +126,7 @@ impl Responses {
         }
     }
 
-    /// Replaces the earlier response of `source`, if any. Returns whether a further address group has sent a shard.
+    /// Replaces the earlier response of `source` or its key, if any. Returns whether a further address group has sent a shard.
     pub(super) fn add_report(
         &mut self,
         peering: &Peering,
@@ -135,16 +136,29 @@ impl Responses {
         needed_heights: HeightMask,
     ) -> bool {
         let Some(info) = fetcher.peers.find_sender(source) else { return false };
-        let previous = self.responders.get(&source).copied();
-        if previous.is_some() {
-            self.remove_responders(&[source].into());
+        // The response on a closed connection that no witness stands for would else use up the cap of its subnet.
+        let is_replaced = |connection: ConnectionId, responder: &Responder| {
+            connection == source
+                || responder.key == info.key
+                    && self
+                        .visited_witnesses
+                        .get(&info.key)
+                        .is_none_or(|(witness, _)| witness.connection != connection)
+        };
+        let previous =
+            self.responders.iter().find(|(connection, responder)| is_replaced(**connection, responder));
+        let previous = previous.map(|(&connection, &responder)| (connection, responder));
+        if let Some((connection, _)) = previous {
+            self.remove_responders(&BTreeSet::from([connection, source]));
         }
         let is_admitted = previous
-            .map_or_else(|| self.quota.admit_peer(info.address.ip()), |responder| responder.is_admitted);
+            .map_or_else(|| self.quota.admit_peer(info.address.ip()), |(_, responder)| responder.is_admitted);
         let peer = fetcher.peers.get(source);
         let claims_archive = peer.is_some_and(|peer| !peer.announcement.archived_epochs.is_empty());
-        self.responders
-            .insert(source, Responder { raw_heights: report.raw_heights, is_admitted, claims_archive });
+        self.responders.insert(
+            source,
+            Responder { key: info.key, raw_heights: report.raw_heights, is_admitted, claims_archive },
+        );
         let is_counted = is_admitted && peer.is_some_and(|peer| is_permanent(peering, peer));
         let mut shards = Vec::from_iter(report.shards);
         let is_progress = is_admitted && previous.is_none() && !shards.is_empty();
@@ -164,21 +178,37 @@ impl Responses {
         peer: &Peer,
     ) {
         self.visit_count += 1;
-        let witness = Witness::from_peer(node, peering, interval, connection, peer);
-        self.visited_witnesses.extend(witness.map(|witness| (peer.info.key, (witness, node.get_time()))));
+        if let Some(witness) = Witness::from_peer(node, peering, interval, connection, peer) {
+            self.add_visited_witness(node.get_time(), witness);
+        }
+    }
+
+    /// An earlier visit in which the same key has sent a shard takes precedence, since only that one is within the caps.
+    pub(super) fn add_visited_witness(&mut self, now: Duration, witness: Witness) {
+        let earlier = self.visited_witnesses.get(&witness.key);
+        if !earlier.is_some_and(|(earlier, _)| self.is_holder(earlier.connection)) {
+            self.visited_witnesses.insert(witness.key, (witness, now));
+        }
+    }
+
+    fn is_holder(&self, source: ConnectionId) -> bool {
+        self.groups.values().flat_map(|group| &group.holders).any(|holder| holder.source == source)
     }
 
     pub(super) fn count_visits(&self) -> usize {
         self.visit_count
     }
 
-    /// Forgets the visited witnesses that have reconnected, and those that a challenge would no longer count.
+    /// Forgets the visited witnesses that a challenge would no longer count, and those without a shard that have reconnected.
     pub(super) fn expire_visits(&mut self, node: &NodeState, fetcher: &Fetcher) {
-        let visited = &mut self.visited_witnesses;
-        visited.retain(|_, (_, visited_at)| node.get_time() <= *visited_at + MAX_CHALLENGE_DURATION);
+        self.visited_witnesses
+            .retain(|_, (_, visited_at)| node.get_time() <= *visited_at + MAX_CHALLENGE_DURATION);
         for (connection, peer) in fetcher.peers.iter() {
-            if visited.get(&peer.info.key).is_some_and(|(witness, _)| witness.connection != connection) {
-                visited.remove(&peer.info.key);
+            if let Some((witness, _)) = self.visited_witnesses.get(&peer.info.key)
+                && witness.connection != connection
+                && !(witness.is_current(peer) && self.is_holder(witness.connection))
+            {
+                self.visited_witnesses.remove(&peer.info.key);
             }
         }
     }

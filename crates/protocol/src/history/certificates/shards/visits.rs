@@ -93,23 +93,30 @@ impl Shards {
         }
     }
 
-    /// Keeps a witness that closes with an unanswered request in the total of the proofs and their retries. Its substitutes
-    /// would else make a majority of those that answer.
-    pub(in crate::history::certificates) fn record_silent_witness(
+    /// Keeps a witness whose connection closes in the total of the proofs that have asked it, and a silent one in that of
+    /// their retries too. Its substitutes would else make a majority of those that answer. A closed inbound
+    /// connection is no witness, so liars gain nothing by dialing in turn.
+    pub(in crate::history::certificates) fn record_departure(
         &mut self,
         node: &NodeState,
         peering: &mut Peering,
         connection: ConnectionId,
         peer: &Peer,
     ) {
-        if (peer.is_suspect() || !peer.is_idle())
-            && let Some(interval) = self.find_fetched_interval(node)
-            && let Some(witness) = Witness::from_peer(node, peering, interval, connection, peer)
-        {
+        let describe_witness =
+            |peering: &Peering, interval| Witness::from_peer(node, peering, interval, connection, peer);
+        let is_silent = (peer.is_suspect() || !peer.is_idle())
+            && self
+                .find_fetched_interval(node)
+                .is_some_and(|interval| describe_witness(peering, interval).is_some());
+        if is_silent {
             peering.record_silent_witness(node.now, peer.info.key, peer.info.address);
-            // It may have answered these before.
-            for fetch in self.fetches.iter_mut().filter(|fetch| fetch.purpose.permits_deletion()) {
-                fetch.responses.visited_witnesses.insert(peer.info.key, (witness, node.get_time()));
+        }
+        for fetch in self.fetches.iter_mut().filter(|fetch| fetch.purpose.permits_deletion()) {
+            if (is_silent || fetch.has_asked(connection))
+                && let Some(witness) = describe_witness(peering, fetch.interval)
+            {
+                fetch.responses.add_visited_witness(node.get_time(), witness);
             }
         }
     }
