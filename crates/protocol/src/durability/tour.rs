@@ -115,7 +115,8 @@ impl HolderTour {
     }
 
     pub(super) fn record_visits(&mut self, peering: &Peering, fetcher: &Fetcher, progress: &TourProgress) {
-        self.is_advancing = progress.is_advancing && !self.is_complete;
+        // Dead addresses are dialed again for minutes, and only the next tour asks the holders that this one has missed.
+        self.is_advancing = progress.is_advancing && !progress.is_retrying && !self.is_complete;
         self.lacks_socket = progress.is_waiting_for_socket;
         for (_, peer) in fetcher.peers.iter_listed(&progress.closed_connections) {
             let holder = describe_claim(peering, peer);

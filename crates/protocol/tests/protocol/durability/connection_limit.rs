@@ -88,7 +88,6 @@ fn partly_raw_epoch_is_pruned_and_never_completed() {
 }
 
 #[test]
-
 fn partly_raw_epoch_is_rebuilt_from_more_holders_than_can_be_connected() {
     for (holder_count, is_rebuild_expected) in [(220, true), (40, false)] {
         let mut network = Network::with_config(1, create_inventory(0..1), |config| {

@@ -113,3 +113,15 @@ fn a_droplet_of_an_unfinished_rebuild_is_a_delivery() {
     assert_eq!(network.run_for(10).pruned_epochs, [0]);
     assert!(!network.inventory.slice_epochs.contains(&1));
 }
+
+#[test]
+fn dead_addresses_do_not_delay_the_next_visit_to_holders_whose_droplets_were_late() {
+    let mut network = create_raw_holder(1);
+    (network.dial_failure, network.dial_delay) = (Some(DialFailure::ConnectTimeout), Duration::from_secs(5));
+    add_listeners(add_listeners(&mut network, 1..70, Honest), 70..100, OnlySamples(&Busy))
+        .add_records(100..250)
+        .run_for(20);
+    network.listeners.values_mut().for_each(|(_, behavior)| *behavior = Honest);
+    while network.run_for(1).pruned_epochs.is_empty() && network.elapsed.as_secs() < 700 {}
+    assert!(network.elapsed.as_secs() < 80, "{:?}", network.elapsed);
+}

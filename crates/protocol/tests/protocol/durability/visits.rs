@@ -354,3 +354,27 @@ fn witness_that_has_answered_on_a_closed_inbound_connection_counts_after_a_visit
     network.full_listeners.clear();
     assert_eq!(run_with_short_connections(&mut network, 15).bundle_retentions, [BundleRetention::Shard]);
 }
+
+#[test]
+fn connections_of_a_first_proof_of_certificate_shards_stay_for_the_other_intervals() {
+    let epochs = create_set(0..300);
+    let inventory = Inventory { slice_epochs: epochs.clone(), saved_epochs: epochs, ..Inventory::default() };
+    let mut network = Network::with_config(300, inventory, |config| {
+        (config.coding.min_saved_slices, config.block_interval_ms) = (110, 3_600_000);
+        config.certificate_schedule = None;
+    });
+    // The peers' bundle lacks the height of the second interval, so that needs a proof for as long as the test runs.
+    let masks = [network.bundle.insert(create_bundle(20, 0)).get_heights(), HeightMask::from_iter([456])];
+    let summaries = masks.map(|heights| IntervalSummary {
+        coded_heights: heights,
+        raw_heights: heights,
+        excess_bytes: 1 << 20,
+    });
+    network.events.push(Event::Outcome(Outcome::Certificate(CertificateOutcome::Changed(
+        (0..).zip(summaries).collect(),
+    ))));
+    // A tour would close connections to dial these addresses again.
+    network.add_holders(0..1, Honest).add_records(120..150).dial_failure = Some(DialFailure::Rejected);
+    add_listeners(&mut network, 1..120, Honest).run_for(7);
+    assert_eq!((network.bundle_retentions.len(), network.disconnect_count), (1, 0));
+}

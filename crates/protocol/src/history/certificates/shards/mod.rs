@@ -107,6 +107,8 @@ pub(super) struct Shards {
     fetches: Vec<ShardFetch>,
     /// Whether the raw certificates exceed [`MAX_EXCESS_BYTES`], or did before the prunes that are in progress.
     is_pruning: bool,
+    /// Whether the node has kept connections for a proof. They stay for the other intervals that need one.
+    has_standing_proof: bool,
     /// A successor that has adopted the shard of an interval never fetches it raw, so a leaving node prunes all that it can.
     is_leaving: bool,
     /// When the proofs are evaluated again, even if no response arrives.
@@ -250,6 +252,9 @@ impl Shards {
             || self.is_leaving
             || !self.cursors[Purpose::Prune as usize].has_failed
                 && self.fetches.iter().any(|fetch| fetch.purpose == Purpose::Prune);
+        self.has_standing_proof = self.needs_standing_proof(node)
+            && (self.fetches.iter().any(|fetch| fetch.purpose == Purpose::Prune)
+                || self.find_prunable_interval(node).is_some());
         self.review_witnesses(node, peering, actions);
         for _ in 0..self.fetches.len() {
             let mut fetch = self.fetches.remove(0);
@@ -364,7 +369,8 @@ impl Shards {
 
     fn needs_standing_proof(&self, node: &NodeState) -> bool {
         node.config.has_sockets_for_holders()
-            && (self.cursors[Purpose::Prune as usize].has_failed
+            && (self.has_standing_proof
+                || self.cursors[Purpose::Prune as usize].has_failed
                 || self.is_leaving
                 || node.local.certificates.pruned_intervals.is_empty())
     }
