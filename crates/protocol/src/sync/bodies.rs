@@ -216,6 +216,16 @@ impl BodyFetcher {
         {
             ranges.push(height..height + 1);
         }
+        // Droplets have overtaken these. One that arrived after the prune would make its epoch partly raw again.
+        let is_obsolete = |claim: &PendingRequest| {
+            get_first_height(&claim.request).is_some_and(|height| {
+                let epoch = local.find_epoch(height);
+                local.has_slice(epoch)
+                    && !needs.raw_epochs.contains(&epoch)
+                    && !ranges.iter().any(|heights| heights.contains(&height))
+            })
+        };
+        fetcher.requests.cancel_claims(Requester::Bodies, is_obsolete, actions);
         self.request_bodies(node, fetcher, actions, &ranges, load, Priority::Urgent);
     }
 
@@ -228,14 +238,19 @@ impl BodyFetcher {
     }
 }
 
+fn get_first_height(request: &Request) -> Option<u64> {
+    match *request {
+        Request::Bodies { heights: Range { start: height, .. } } | Request::BodyPiece { height, .. } => {
+            Some(height)
+        }
+        _ => None,
+    }
+}
+
 /// Whether `request` is for a saved epoch that is pruned, or may be pruned before the response is stored. One stored body
 /// would make that epoch partly raw, and only a rebuild and a new proof could delete it again.
 fn is_request_released(node: &NodeState, request: &Request) -> bool {
-    let (Request::Bodies { heights: Range { start: height, .. } } | Request::BodyPiece { height, .. }) =
-        *request
-    else {
-        return false;
-    };
+    let Some(height) = get_first_height(request) else { return false };
     let (local, epoch) = (&node.local, node.local.find_epoch(height));
     node.get_proof(epoch).is_some()
         || local.is_saved(epoch) && (local.has_all_bodies(epoch) || !local.get_raw_epochs().contains(&epoch))

@@ -76,6 +76,22 @@ fn body_that_arrives_after_the_decoder_has_opened_replaces_droplets() {
     assert_eq!([false, true].map(count_droplets), [16, 8]);
 }
 
+#[test]
+fn body_that_droplets_have_overtaken_is_not_stored_after_the_prune() {
+    // Epoch 0 is older than the new blocks.
+    let epochs = create_set(1..12);
+    let inventory =
+        Inventory { slice_epochs: epochs.clone(), saved_epochs: epochs, ..create_inventory(0..1) };
+    let mut network = Network::new(12, inventory);
+    network.answers_pings = true;
+    network.add_peer(0, Slow, None, false, true);
+    network.edit_announcements(|announcement| announcement.slice_epochs.clear());
+    assert!((0..100).any(|_| count_body_requests(network.run_steps(STEP)) > 0));
+    network.add_holders(1..30, Honest);
+    assert!((0..200).any(|_| network.run_for(1).pruned_epochs == [0]));
+    assert!((0..6000).all(|_| network.run_steps(STEP).inventory.raw_heights.is_empty()));
+}
+
 /// A node with an output that holds the first block of epoch 0 and all of epoch 1 raw. Both are saved.
 fn create_node_with_output() -> Network {
     let epochs = create_set(0..2);
