@@ -36,7 +36,23 @@ veto lasts until the draw has grown.
 The same holds with the roles exchanged: 20 drawn clocks are later, and 39 undialable ones agree. If the 20 lie, a third must not veto. If they are
 right, the node's clock and most of its peers' clocks are wrong, which the guarantee excludes. The node is ready, and draws further peers.
 
-A drawn peer that has left looks like one whose visit has ended, so its vote lasts for the hour.
+### Peers that have left
+
+The first version took every clock of the last hour for a peer's, and narrowed the guarantee to say so. A tester showed
+[a false readiness](bugs/departed_clocks_dilute_dispute.md) and [a veto](bugs/departed_fast_clocks_block_ready.md), both of which the code before it withstood.
+
+| Option | Result |
+| --- | --- |
+| Restore "over 40% of the drawn, and of the connected and drawn" | Failed earlier: the fifth row above. |
+| Most connected clocks dispute by themselves | Rejected by argument: a third of liars is often most of ten connections. |
+| Most seeds dispute | Rejected by argument: two seeds would have a veto, and a node may have none. |
+| Delete a vote whose dial fails | Rejected by argument: a partition would delete the correct clocks, and make a slow node ready. |
+| Count no undrawn peer that has left | Rejected by argument, for the same reason. It would also make 16 fast drawn clocks the majority at a seed whose other peers rotate. |
+| **Over 40% of the drawn dispute together with most of the connected** | Chosen. It covers each case of the old rule in which most connected clocks are correct. |
+| **A majority also disputes without the peers whose dial has failed** | Chosen. A failure can start a dispute, and ends none. |
+| **A conclusive draw removes a later clock 30 s after its undrawn peer has left** | Chosen. |
+
+A drawn peer that has left, and that the node does not dial again, looks like one whose visit has ended. Its vote lasts for the hour.
 
 ### Cost
 
@@ -51,6 +67,8 @@ reached are too few, and either all known addresses are too few as well, or an a
 
 Made-up addresses defeat the count of addresses, and the first audit of a `storage` node took up to 3 hours. An offer that neither count settles therefore starts
 a census within 139 s, which dials holders and requests nothing. A false offer costs one census, and none within an audit interval of the last audit.
+
+Only [peers that can be dialed](bugs/undialable_slices_hide_unsaved_history.md) count as holders here.
 
 Taking any offer while the reached holders are too few was rejected by argument: a node of a large network keeps ten connections, so one inbound liar would make
 it download the whole chain's traffic.

@@ -6,6 +6,6 @@
 - **Fix:** a later majority of the drawn and the connected peers also disputes the clock. The first fix needed a drawn later clock, and so missed a node
   with no seeds whose correct peers had dialed it.
 - **Cost:** a seed whose undialable peers have left is unready if most of the others have fast clocks.
-- **Left:** a drawn peer counts for an hour after it has left, since [it looks like a visited one](../undialable-votes.md#what-no-rule-can-do).
+- **Left:** a drawn peer counts for an hour after it has left, [unless a dial to it fails](../undialable-votes.md#peers-that-have-left).
 - **Tests:** `inbound_peers_that_have_left_do_not_overrule_a_draw`, `inbound_peers_that_have_left_do_not_outvote_the_connected_ones`,
   `checks/regressions/departed_clocks_keep_slow_node_ready.py`.

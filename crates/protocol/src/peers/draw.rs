@@ -4,6 +4,7 @@
 //! the liars that never dial it.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -12,6 +13,7 @@ use super::Peering;
 use super::connections::Connection;
 use super::entry::Source;
 use super::selection::Candidates;
+use crate::wire::event::DialFailure;
 use crate::wire::ids::PeerKey;
 
 /// For how long an inbound peer counts as drawn. Otherwise the peers that stay longest would fill every sample.
@@ -70,6 +72,16 @@ impl Peering {
 
     pub(crate) fn is_key_connected(&self, key: PeerKey) -> bool {
         self.connections.find_joined(key).is_some()
+    }
+
+    pub(crate) fn get_listen_address(&self, key: PeerKey) -> Option<SocketAddr> {
+        self.connections.find_joined(key)?.1.get_listen_address()
+    }
+
+    /// Whether the latest dial to `address` failed. A handshake timeout shows a listener, which may only be loaded.
+    pub(crate) fn is_unreachable(&self, address: SocketAddr) -> bool {
+        let failure = self.book.get(address).and_then(|entry| entry.get_last_failure());
+        failure.is_some_and(|kind| kind != DialFailure::HandshakeTimeout)
     }
 
     /// When this node last drew the connected peer with `key`. That is `now` for an outbound one.

@@ -299,6 +299,7 @@ impl Peering {
         self.dialer.unconfirmed_peers.remove(&id);
         if connection.is_joined {
             self.changes.push_back(PeerChange::Left(id));
+            self.reachability.note_departure();
         } else if is_outbound {
             // The peer's timeout for the hello may expire before this node's.
             let is_slow = now >= connection.opened_at + HELLO_TIMEOUT / 2;

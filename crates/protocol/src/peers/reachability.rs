@@ -53,6 +53,8 @@ pub(super) struct Reachability {
     retest_peer: Option<ConnectionId>,
     /// Whether the record may be out of date.
     pub is_update_due: bool,
+    /// Whether, at the last update, a peer observed another IP address of the same scope and family than a record's.
+    is_address_contested: bool,
     /// Whether the connected peers lack the current record.
     is_broadcast_due: bool,
     pub is_dialable: Option<bool>,
@@ -87,6 +89,7 @@ impl Reachability {
             failed_ip: None,
             retest_peer: None,
             is_update_due: true,
+            is_address_contested: false,
             is_broadcast_due: false,
             is_dialable: config.listen.is_none().then_some(false),
             failure_count: 0,
@@ -221,6 +224,15 @@ impl Reachability {
         self.is_update_due |= self.get_fixed_address().is_none() && !is_current;
     }
 
+    /// A peer that has left no longer votes, which may change the result of a contested election.
+    pub(super) fn note_departure(&mut self) {
+        self.is_update_due |= self.is_address_contested;
+    }
+
+    fn is_rival_ip(&self, ip: IpAddr) -> bool {
+        self.iter_record_ips().any(|record_ip| record_ip != ip && get_network(record_ip) == get_network(ip))
+    }
+
     fn iter_record_ips(&self) -> impl Iterator<Item = IpAddr> {
         self.record.iter().chain(&self.second_record).map(|record| record.address.ip())
     }
@@ -317,6 +329,8 @@ impl Peering {
             state.record = Some(PeerRecord::sign(&self.config.signing_key, address, self.slice, sequence));
             state.is_broadcast_due = true;
         }
+        let mut observed_ips = self.connections.iter_joined().filter_map(|(_, peer)| peer.observed_ip);
+        state.is_address_contested = fixed_address.is_none() && observed_ips.any(|ip| state.is_rival_ip(ip));
         // A substitute address counts as undialable until a peer connects to it.
         let is_substituted =
             state.has_substitute_address() && previous.map(|previous| previous.0.ip()) == state.failed_ip;
@@ -494,7 +508,6 @@ impl Peering {
             voters.entry(*ip).or_default().insert((is_drawn, connection.info.subnet));
         }
         let current_ip = self.reachability.iter_record_ips().find(&is_accepted);
-        let get_network = |ip: IpAddr| (Scope::from_ip(ip), ip.is_ipv4());
         let count_drawn = |ip: &IpAddr| voters[ip].iter().filter(|(is_drawn, _)| *is_drawn).count();
         let elected_ip = *voters.keys().max_by_key(|&ip| {
             (
@@ -515,6 +528,11 @@ impl Peering {
             .map(|(ip, connection)| (connection.info.address.ip(), *ip != common_ip));
         Some(if Votes::count_answers(1, answers).exceeds_liar_fraction() { elected_ip } else { common_ip })
     }
+}
+
+/// Returns the scope of `ip`, and whether it is IPv4.
+fn get_network(ip: IpAddr) -> (Option<Scope>, bool) {
+    (Scope::from_ip(ip), ip.is_ipv4())
 }
 
 /// Whether the peer observes an address of a narrower scope than its own, which is that of its proxy.

@@ -12,7 +12,7 @@ use crate::saved_rule::{Tally, Verdict};
 use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
 use crate::state::holders::{
-    describe_claim, describe_record, has_too_few_claims, is_drawn, iter_reached_holders,
+    describe_claim, describe_record, has_too_few_claims, is_dialable, is_drawn, iter_reached_holders,
 };
 use crate::state::node::NodeState;
 use crate::wire::message::MAX_NEW_BLOCK_COUNT;
@@ -189,15 +189,24 @@ pub(crate) fn needs_storage_nodes(
     }
     // A fetch restarts discovery, which must not end the role.
     let has_seen_network = node.local.role == Role::Full || peering.has_finished_discovery();
-    (has_full_majority
-        || is_audited_unsaved
-        || has_seen_network && is_unsavable(node, peering, fetcher, epoch))
-    .then_some(true)
+    let may_be_dialable = |peer: &Peer| {
+        is_dialable(peering, peer)
+            || peering
+                .get_listen_address(peer.info.key)
+                .is_some_and(|address| !peering.is_unreachable(address))
+    };
+    let has_too_few_addresses = || {
+        let tally = count_possible_holders(node, peering, fetcher, epoch, may_be_dialable, true);
+        tally.get_verdict(&node.config.coding) == Verdict::NotSaved
+    };
+    (has_full_majority || is_audited_unsaved || has_seen_network && has_too_few_addresses()).then_some(true)
 }
 
-/// Whether the connected holders of `epoch`, and those that this node has reached before, are too few to save it.
+/// Whether the connected holders of `epoch` that can be dialed are too few to save it. Those that this node has reached
+/// before count only as duplicates.
 fn has_too_few_reached_holders(node: &NodeState, peering: &Peering, fetcher: &Fetcher, epoch: u64) -> bool {
-    let claimants = fetcher.peers.iter().filter(|(_, peer)| peer.has_durable_slice(epoch));
+    let claimants =
+        fetcher.peers.iter().filter(|(_, peer)| peer.has_durable_slice(epoch) && is_dialable(peering, peer));
     let claims =
         BTreeMap::from_iter(claimants.map(|(_, peer)| (peer.info.key, describe_claim(peering, peer))));
     let reached_holders = iter_reached_holders(node, peering, epoch, |key| claims.contains_key(key));
@@ -270,7 +279,7 @@ fn count_possible_holders(
     peering: &Peering,
     fetcher: &Fetcher,
     epoch: u64,
-    is_counted: fn(&Peer) -> bool,
+    is_counted: impl Fn(&Peer) -> bool,
     counts_partitioned: bool,
 ) -> Tally {
     let claimants = fetcher

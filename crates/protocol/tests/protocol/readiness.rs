@@ -268,19 +268,23 @@ impl Follower {
     /// not at all.
     fn becomes_ready(&mut self, failure: Option<DialFailure>) -> bool {
         (0..30).any(|_| {
-            self.advance_time(INTERVAL_MS);
-            self.receive_block(self.true_unix_ms);
-            while let Some(action) = self.node.poll_action(self.now) {
-                match (action, failure) {
-                    (Action::Dial(address), Some(kind)) => self
-                        .node
-                        .handle_event(self.now, Event::DialFailed { address, kind, cause: String::new() }),
-                    (Action::Run(Job::SaveClockOrigin(origin)), _) => self.clock_origin_unix_ms = origin,
-                    _ => {}
-                }
-            }
+            self.run_block_interval(failure);
             self.is_ready()
         })
+    }
+
+    fn run_block_interval(&mut self, failure: Option<DialFailure>) {
+        self.advance_time(INTERVAL_MS);
+        self.receive_block(self.true_unix_ms);
+        while let Some(action) = self.node.poll_action(self.now) {
+            match (action, failure) {
+                (Action::Dial(address), Some(kind)) => self
+                    .node
+                    .handle_event(self.now, Event::DialFailed { address, kind, cause: String::new() }),
+                (Action::Run(Job::SaveClockOrigin(origin)), _) => self.clock_origin_unix_ms = origin,
+                _ => {}
+            }
+        }
     }
 }
 
@@ -504,6 +508,50 @@ fn inbound_peers_that_have_left_do_not_outvote_the_connected_ones() {
         follower.advance_time(INTERVAL_MS);
     }
     assert!(follower.node.get_status(follower.now).not_ready_reason.unwrap().contains("report a later time"));
+}
+
+/// Returns a node whose connected peers report a later time, after `drawn_count` drawn and as many inbound peers that
+/// agreed with its clock have left. It has run for 30 s, in which its dials ended in `failure`, or not at all.
+fn start_follower_with_departed_peers(drawn_count: u8, failure: Option<DialFailure>) -> Follower {
+    let mut follower = start_confirmed_follower();
+    follower.meet_peers(20..20 + drawn_count, true, 0).meet_peers(100..100 + drawn_count, false, 0);
+    (10..13).for_each(|index| follower.connect_listening_peer(index, true, HOUR_MS));
+    (0..6).for_each(|_| follower.run_block_interval(failure));
+    follower
+}
+
+#[test]
+fn departed_clocks_do_not_dilute_a_dispute_by_the_connected_peers() {
+    assert!(!start_follower_with_departed_peers(3, None).is_ready());
+}
+
+#[test]
+fn drawn_peers_whose_dials_fail_do_not_outvote_the_connected_ones() {
+    for failure in [DialFailure::Rejected, DialFailure::ConnectTimeout] {
+        assert!(!start_follower_with_departed_peers(12, Some(failure)).is_ready(), "{failure:?}");
+    }
+    // A loaded peer has not left.
+    assert!(start_follower_with_departed_peers(12, Some(DialFailure::HandshakeTimeout)).is_ready());
+}
+
+#[test]
+#[should_panic(expected = "known issue: visited_clocks_outvote_connected_peers")]
+fn drawn_peers_that_are_not_dialed_again_do_not_outvote_the_connected_ones() {
+    let follower = start_follower_with_departed_peers(12, None);
+    assert!(!follower.is_ready(), "known issue: visited_clocks_outvote_connected_peers");
+}
+
+#[test]
+fn later_clocks_of_departed_inbound_peers_yield_only_to_a_conclusive_draw() {
+    for (drawn_count, expected) in [(20, true), (10, false)] {
+        let mut follower = start_confirmed_follower();
+        follower.meet_peers(20..20 + drawn_count, true, 0).meet_peers(100..130, false, HOUR_MS);
+        // The peers may only be reconnecting.
+        (0..4).for_each(|_| follower.run_block_interval(None));
+        assert!(!follower.is_ready(), "{drawn_count}");
+        (0..4).for_each(|_| follower.run_block_interval(None));
+        assert_eq!(follower.is_ready(), expected, "{drawn_count}");
+    }
 }
 
 #[test]

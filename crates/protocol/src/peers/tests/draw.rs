@@ -69,6 +69,39 @@ fn six_dialed_liars_do_not_replace_the_address_of_a_seed_with_undialable_peers()
 }
 
 #[test]
+fn false_address_ends_when_its_observers_leave() {
+    let mut network = Network::default();
+    (0..4).for_each(|_| _ = network.add_node(&[0]));
+    network.run_for_s(10);
+    let index = network.add_custom_node(create_address(4), vec![create_address(0)], &[], |config| {
+        config.listen = Some(SocketAddr::from(([0; 16], 7000)));
+    });
+    network.run_for_s(30);
+    let liars = Vec::from_iter((0..7).map(|allocation| {
+        let address = SocketAddr::from(([0x3fff, allocation, 0, 0, 0, 0, 0, 1], 7000));
+        network.add_custom_node(address, vec![create_address(index)], &[], |config| {
+            config.idle_outbound_count = 1;
+        })
+    }));
+    for &liar in &liars {
+        network.nodes[liar].accepts_inbound = false;
+        falsify_observations(&mut network, liar);
+    }
+    network.run_for_s(1);
+    assert_ne!(network.nodes[index].peering.get_status().advertised_addresses, [create_address(index)]);
+    for liar in liars {
+        network.call_node(liar, |peering, now, actions| {
+            for id in Vec::from_iter(peering.connections.iter().map(|(id, _)| id)) {
+                peering.close_connection(now.monotonic, id, "leaving", actions);
+            }
+        });
+        network.stop_node(liar);
+    }
+    network.run_for_s(2);
+    assert_eq!(network.nodes[index].peering.get_status().advertised_addresses, [create_address(index)]);
+}
+
+#[test]
 fn inbound_liars_do_not_replace_the_address_that_the_outbound_peers_observe() {
     let mut network = Network::default();
     (0..12).for_each(|_| _ = network.add_node(&[0]));

@@ -22,6 +22,8 @@ pub(super) const MAX_VOTE_COUNT: usize = 256;
 /// The limit while clocks disagree. It holds a draw that outvotes the 320 inbound connections with a third of it lying.
 pub(super) const MAX_CONTESTED_VOTE_COUNT: usize = 2048;
 const MAX_VOTE_AGE: Duration = Duration::from_secs(3600);
+/// A peer that searches for a newer tip closes and reopens its connections, so it has left only after this long.
+const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The votes of one draw expire together, so the next draw starts this long before.
 const REDRAW_LEAD_TIME: Duration = Duration::from_secs(120);
 
@@ -95,6 +97,11 @@ pub(super) struct Vote {
     drawn_at: Option<Duration>,
     /// Whether the node was connected at its report, or at the last review since.
     is_connected: bool,
+    /// The last report or review at which it was.
+    connected_at: Duration,
+    listen_address: Option<SocketAddr>,
+    /// Whether a dial to `listen_address` has found no listener since the connection ended.
+    is_unreachable: bool,
 }
 
 impl Vote {
@@ -109,6 +116,11 @@ impl Vote {
     /// Whether the voter is connected or drawn. Any other one selected itself, and has left.
     fn is_active(&self, now: Now) -> bool {
         self.is_connected || self.is_drawn(now)
+    }
+
+    /// Whether the voter is active, and no dial has shown that it has left.
+    fn is_present(&self, now: Now) -> bool {
+        self.is_active(now) && !self.is_unreachable
     }
 }
 
@@ -162,6 +174,9 @@ impl PeerClocks {
                 reported_at: now.monotonic,
                 drawn_at,
                 is_connected: true,
+                connected_at: now.monotonic,
+                listen_address: None,
+                is_unreachable: false,
             },
         );
         if is_new && self.is_over_capacity(now) {
@@ -202,7 +217,41 @@ impl PeerClocks {
     /// Also removes the votes that have expired.
     pub(super) fn mark_connected_voters(&mut self, now: Now, is_connected: impl Fn(PeerKey) -> bool) {
         self.votes.retain(|_, vote| vote.is_current(now));
-        self.votes.values_mut().for_each(|vote| vote.is_connected = is_connected(vote.key));
+        for vote in self.votes.values_mut() {
+            vote.is_connected = is_connected(vote.key);
+            if vote.is_connected {
+                (vote.connected_at, vote.is_unreachable) = (now.monotonic, false);
+            }
+        }
+    }
+
+    /// Takes the address at which `peer`, which has just reported, can be dialed again.
+    pub(super) fn set_listen_address(&mut self, peer: &PeerInfo, listen_address: Option<SocketAddr>) {
+        if let Some(vote) = self.votes.get_mut(&Voter::from_ip(peer.address.ip())) {
+            vote.listen_address = listen_address;
+        }
+    }
+
+    pub(super) fn mark_unreachable_voters(&mut self, is_unreachable: impl Fn(SocketAddr) -> bool) {
+        for vote in self.votes.values_mut().filter(|vote| !vote.is_connected && !vote.is_unreachable) {
+            vote.is_unreachable = vote.listen_address.is_some_and(&is_unreachable);
+        }
+    }
+
+    /// Removes the later clocks of the undrawn peers that have left, if a draw confirms the local clock. No inbound slot
+    /// limits their number, so no draw could outvote them.
+    pub(super) fn remove_departed_dissent(&mut self, now: Now) {
+        let local_origin = compute_origin_unix_ms(now, now.unix_ms);
+        let is_departed_dissent = |vote: &Vote| {
+            !vote.is_active(now)
+                && now.monotonic >= vote.connected_at + DEPARTURE_TIMEOUT
+                && self.get_origin(now, vote).is_some_and(|reported| self.is_later(reported, local_origin))
+        };
+        let departed_votes = self.votes.iter().filter(|(_, vote)| is_departed_dissent(vote));
+        let voters = Vec::from_iter(departed_votes.map(|(&voter, _)| voter));
+        if !voters.is_empty() && self.is_confirmed_by_draw(now, local_origin) {
+            voters.iter().for_each(|voter| _ = self.votes.remove(voter));
+        }
     }
 
     /// Takes the draws of connected peers since their last reports.
@@ -237,7 +286,7 @@ impl PeerClocks {
         [now, redraw_time].into_iter().any(|time| {
             self.has_later_fraction(now, origin, |vote| vote.is_current(time))
                 || self.has_later_fraction(now, origin, |vote| vote.is_current(time) && vote.is_active(now))
-        })
+        }) || self.has_later_fraction(now, origin, |vote| vote.is_present(now))
     }
 
     /// The drawn clocks that are later than both the local one and the median of all, unless the draw has overruled them.
@@ -270,13 +319,25 @@ impl PeerClocks {
             .is_conclusive()
     }
 
-    /// Whether most active clocks, or over 40% of the drawn ones, are later than `origin`. Most nodes cannot be dialed, so a
-    /// draw of any size may be a minority of the peers. It counts only if over 40% of all clocks are later too.
+    /// Whether most active clocks, most present ones, or over 40% of the drawn ones are later than `origin`. A failed dial
+    /// may have a local cause, so it can start a dispute, but ends none.
+    ///
+    /// Most nodes cannot be dialed, so a draw of any size may be a minority of the peers. It counts only if over 40% of all
+    /// clocks are later too, or most of the connected ones.
     pub(super) fn is_disputed(&self, now: Now, origin: i128) -> bool {
-        self.count_votes(now, |vote| vote.is_active(now), |reported| self.is_later(reported, origin))
-            .is_majority()
+        if !self.iter_origins(now).any(|(reported, _)| self.is_later(reported, origin)) {
+            return false;
+        }
+        self.has_later_majority(now, origin, |vote| vote.is_active(now))
+            || self.has_later_majority(now, origin, |vote| vote.is_present(now))
             || self.has_later_fraction(now, origin, |vote| vote.is_drawn(now))
-                && self.has_later_fraction(now, origin, |_| true)
+                && (self.has_later_fraction(now, origin, |_| true)
+                    || self.has_later_majority(now, origin, |vote| vote.is_connected))
+    }
+
+    /// Whether most of the clocks that `is_counted` accepts are later than `origin`.
+    fn has_later_majority(&self, now: Now, origin: i128, is_counted: impl Fn(&Vote) -> bool) -> bool {
+        self.count_votes(now, is_counted, |reported| self.is_later(reported, origin)).is_majority()
     }
 
     /// Whether over 40% of the clocks that `is_counted` accepts are later than `origin`.

@@ -93,6 +93,7 @@ impl Readiness {
         clock_unix_ms: u64,
     ) {
         self.observe_peer_clock(now, peer, clock_unix_ms, peering.get_draw_time(now.monotonic, peer.key));
+        self.peer_clocks.set_listen_address(peer, peering.get_listen_address(peer.key));
         for address in peering.iter_seed_addresses(peer.key) {
             self.peer_clocks.record_seed_vote(now, peer, address);
         }
@@ -145,6 +146,8 @@ impl Readiness {
         if now >= self.next_review_at {
             self.peer_clocks.mark_connected_voters(node.now, |key| peering.is_key_connected(key));
             self.peer_clocks.mark_drawn_voters(|key| peering.get_draw_time(now, key));
+            self.peer_clocks.mark_unreachable_voters(|address| peering.is_unreachable(address));
+            self.peer_clocks.remove_departed_dissent(node.now);
             self.confirmation.review_clock(node, peering, actions, &self.peer_clocks, false);
             self.review_votes(node.now);
             // `check` tests a recorded confirmation again, so its lapse may be recorded later.
@@ -419,6 +422,15 @@ mod tests {
             assert!(!is_drawing(&mut readiness, START));
             assert_eq!(check_age(&readiness, START, 0), Ok(()));
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: inbound_majority_blocks_ready")]
+    fn connected_inbound_liars_do_not_overrule_a_unanimous_draw() {
+        let mut readiness = Readiness::new(INTERVAL_MS, 1, None);
+        observe_clocks(&mut readiness, 0..20, true, TRUE_TIME_MS);
+        observe_clocks(&mut readiness, 100..121, false, u64::MAX);
+        assert!(check_age(&readiness, START, 0).is_ok(), "known issue: inbound_majority_blocks_ready");
     }
 
     #[test]

@@ -675,6 +675,17 @@ fn storage_node_stores_unsaved_epochs_of_an_undialable_full_node() {
 }
 
 #[test]
+fn slices_of_undialable_peers_do_not_hide_unsaved_epochs_from_a_storage_node() {
+    for (dial_failure, duration_s) in [(Some(DialFailure::Rejected), 20), (None, 240)] {
+        let mut network = create_storage_network(3);
+        (101..131).for_each(|slice| _ = network.add_peer(slice, Busy, None, false, false));
+        network.add_records(40..200).dial_failure = dial_failure;
+        assert_eq!(network.run_for(duration_s).get_status().acting_role, Role::Full, "{dial_failure:?}");
+        assert_eq!(count_raw_epochs(network.run_for(240)), 20, "{dial_failure:?}");
+    }
+}
+
+#[test]
 fn inbound_raw_offer_costs_a_storage_node_of_a_saving_network_only_one_census() {
     let mut network = create_storage_network(1);
     network.listeners.extend((10..100).map(|index| (index, (index, Honest))));
