@@ -75,5 +75,5 @@ modem, which returned them through the measured uplink, and the clients now exch
 
 - With 200 KB blocks and 3.75 times the chain's rate, or with Silent, the median lag settles at 6 to 12 blocks and single followers reach 24.
 - At 2.9 times the chain's rate, one of six seeds had not recovered after 70 s.
-- [A backlog of whole epochs](bugs/backlog_of_whole_epochs.md) is still slow.
+- [A backlog of whole epochs](bugs/backlog_of_whole_epochs.md) had another cause.
 - With greedy liars the simulation took too long to compare the options, and only fbac5cc6's collapse (119 blocks) was measured.

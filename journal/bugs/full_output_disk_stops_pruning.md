@@ -9,5 +9,6 @@
 - **Tests:** `output_whose_deliveries_keep_failing_delays_no_prune`; `checks/regressions/full_output_disk_stops_pruning.py`.
 - **The script** first required the storage cap, which its control missed too: the output fetched part of a pruned epoch again from peers that were
   about to prune it. Its five nodes can rebuild nothing, so no proof removes that part. It now requires that no epoch stays wholly raw.
-- **Still open:** the original script, which requires the storage cap, is `full_output_disk_exceeds_cap.py`, and is expected to fail. It ends with 67 to 117 MB against a cap of 11,
-  where the bug had 679. Its control has missed the cap too.
+- **The original script,** which requires the storage cap, is `full_output_disk_exceeds_cap.py`. It ended with 67 to 117 MB against a cap of 11.
+  A slow output now stores no pruned epoch raw, except its next one after a stall of 30 s, and the script ends with 8 MB.
+  Where only raw copies exist, an output that has failed thus resumes up to 30 s later. The test is `failing_output_stores_no_pruned_epoch_raw_until_its_next_block_is_overdue`.
