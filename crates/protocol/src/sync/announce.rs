@@ -3,6 +3,7 @@
 //! Each node subscribes to a few of its peers, which announce every change at once. The others announce at a
 //! low rate, so the traffic for a block does not grow with the hundreds of connections of a rebuild.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -26,6 +27,11 @@ use crate::wire::peering_message::{
 
 /// With a third of peers lying, all of this many are liars for one node in 500,000.
 const SUBSCRIPTION_COUNT: usize = 12;
+/// A follower whose sources keep up has at most this many headers past its gapless bodies.
+const USUAL_LAG_BLOCK_COUNT: u64 = 2;
+/// The subscriptions of a lagging follower, since only those offer pieces, and how many it adds or replaces for each header.
+const LAGGING_SUBSCRIPTION_COUNT: usize = 36;
+const LAGGING_CHANGE_COUNT: usize = 12;
 /// The peers that last supplied a header stay subscribed, whatever load others claim.
 const PROTECTED_SUBSCRIPTION_COUNT: usize = 4;
 /// The peers told at once. The others get the then latest state in later rounds, which bounds the rate of
@@ -80,6 +86,8 @@ pub(crate) struct Announcer {
     sent: BTreeMap<ConnectionId, SentAnnouncement>,
     /// The peers that this node has subscribed to; the one that last supplied a header comes last.
     subscriptions: VecDeque<ConnectionId>,
+    /// Whether the node followed the tip with more than the usual lag at the last header, and had a loaded peer.
+    is_lagging: bool,
     /// The peers that lack something of `queued_version`.
     queue: BTreeSet<QueueKey>,
     queued_version: u64,
@@ -222,7 +230,7 @@ impl Announcer {
         }
         self.send_announcement(node, peering, actions, connection);
         if fetcher.peers.get(connection).is_some_and(|peer| peer.info.is_introduced) {
-            self.replace_worst_subscription(node, peering, fetcher, actions);
+            self.subscribe_to_best_peer(node, peering, fetcher, actions);
         }
     }
 
@@ -246,7 +254,7 @@ impl Announcer {
     }
 
     /// Subscribes to the peer that supplied the newest header, which replaces subscriptions to peers that withhold
-    /// blocks. It also replaces one subscription if another peer has a better rank.
+    /// blocks. It also subscribes to a peer with a better rank, and to several while the node lags.
     pub(crate) fn handle_new_header(
         &mut self,
         node: &NodeState,
@@ -255,34 +263,63 @@ impl Announcer {
         actions: &mut Actions,
         source: ConnectionId,
     ) {
-        if self.sent.contains_key(&source) {
+        self.is_lagging = self.current.load != Load::Syncing
+            && node.local.get_first_missing_height() + USUAL_LAG_BLOCK_COUNT < node.local.get_next_height()
+            && fetcher.peers.iter().any(|(_, peer)| peer.announcement.load == Load::Serving);
+        if self.sent.contains_key(&source) && self.may_subscribe(fetcher, source) {
             self.add_subscription(node, peering, fetcher, actions, source);
         }
-        self.replace_worst_subscription(node, peering, fetcher, actions);
+        self.remove_excess_subscription(node, peering, fetcher, actions);
+        for _ in 0..if self.is_lagging { LAGGING_CHANGE_COUNT } else { 1 } {
+            self.subscribe_to_best_peer(node, peering, fetcher, actions);
+        }
     }
 
-    fn replace_worst_subscription(
+    /// A lagging node needs pieces, and a peer that is far behind forwards none.
+    fn may_subscribe(&self, fetcher: &Fetcher, connection: ConnectionId) -> bool {
+        !(self.is_lagging && fetcher.peers.get(connection).is_some_and(Peer::is_syncing))
+    }
+
+    fn get_subscription_limit(&self) -> usize {
+        if self.is_lagging { LAGGING_SUBSCRIPTION_COUNT } else { SUBSCRIPTION_COUNT }
+    }
+
+    /// At the limit, that peer replaces the worst subscription if it has a better rank.
+    fn subscribe_to_best_peer(
         &mut self,
         node: &NodeState,
         peering: &Peering,
         fetcher: &Fetcher,
         actions: &mut Actions,
     ) {
-        let others = self.sent.keys().copied().filter(|other| !self.subscriptions.contains(other));
-        if let Some(best) = others.min_by_key(|&other| rank_publisher(fetcher, other))
-            && let Some(worst) = self.find_worst_subscription(fetcher)
-            && rank_publisher(fetcher, best) < rank_publisher(fetcher, worst)
-        {
+        let others = (self.sent.keys().copied())
+            .filter(|&other| !self.subscriptions.contains(&other) && self.may_subscribe(fetcher, other));
+        let Some(best) = others.min_by_key(|&other| self.rank_publisher(fetcher, other)) else { return };
+        if self.subscriptions.len() >= self.get_subscription_limit() {
+            let worst = self.find_worst_subscription(fetcher);
+            let is_worse =
+                |&worst: &_| self.rank_publisher(fetcher, best) < self.rank_publisher(fetcher, worst);
+            let Some(worst) = worst.filter(is_worse) else { return };
             self.remove_subscription(worst);
-            self.subscriptions.push_front(best);
             self.send_announcement(node, peering, actions, worst);
-            self.send_announcement(node, peering, actions, best);
         }
+        self.subscriptions.push_front(best);
+        self.send_announcement(node, peering, actions, best);
+    }
+
+    /// Orders peers by their use as a source of new blocks, best first. Few nodes compete for an introduced peer's uplink.
+    ///
+    /// A lagging node goes by verified bytes instead of the claimed load. Among loaded peers, most that claim `Idle` lie or are too slow for history.
+    fn rank_publisher(&self, fetcher: &Fetcher, connection: ConnectionId) -> Option<impl Ord + use<>> {
+        let peer = fetcher.peers.get(connection)?;
+        let (supplied_bytes, load) =
+            if self.is_lagging { (peer.supplied_bytes, Load::Idle) } else { (0, peer.announcement.load) };
+        Some((peer.is_suspect(), peer.is_syncing(), Reverse(supplied_bytes), load, !peer.info.is_introduced))
     }
 
     fn find_worst_subscription(&self, fetcher: &Fetcher) -> Option<ConnectionId> {
         let replaceable = self.subscriptions.iter().copied().rev().skip(PROTECTED_SUBSCRIPTION_COUNT);
-        replaceable.max_by_key(|&connection| rank_publisher(fetcher, connection))
+        replaceable.max_by_key(|&connection| self.rank_publisher(fetcher, connection))
     }
 
     fn add_subscription(
@@ -298,7 +335,17 @@ impl Announcer {
         if !was_subscribed {
             self.send_announcement(node, peering, actions, source);
         }
-        if self.subscriptions.len() > SUBSCRIPTION_COUNT
+        self.remove_excess_subscription(node, peering, fetcher, actions);
+    }
+
+    fn remove_excess_subscription(
+        &mut self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
+        actions: &mut Actions,
+    ) {
+        if self.subscriptions.len() > self.get_subscription_limit()
             && let Some(replaced) = self.find_worst_subscription(fetcher)
         {
             self.remove_subscription(replaced);
@@ -497,14 +544,6 @@ fn has_copied_slice(node: &NodeState) -> bool {
     let mut unverified_epochs =
         inventory.slice_epochs.iter().flat_map(|epochs| inventory.verified_epochs.gaps(epochs));
     unverified_epochs.any(|epochs| raw_epochs.gaps(&epochs).next().is_some())
-}
-
-/// Orders peers by their use as a source of new blocks, best first. Few nodes compete for an introduced peer's uplink.
-fn rank_publisher(fetcher: &Fetcher, connection: ConnectionId) -> Option<(bool, Load, bool)> {
-    fetcher
-        .peers
-        .get(connection)
-        .map(|peer| (peer.is_suspect(), peer.announcement.load, !peer.info.is_introduced))
 }
 
 /// A superset of `set` in which the ranges beyond the limit are one.

@@ -144,7 +144,7 @@ impl BodyFetcher {
             });
         }
         if load != Load::Syncing {
-            self.partial_bodies.offer_pieces(node, fetcher, actions);
+            self.partial_bodies.offer_pieces(node, fetcher, actions, load);
         }
         let Range { start, end } = node.local.get_unsealed_sync_heights();
         if end > std::mem::replace(&mut self.new_heights.end, end) + MAX_NEW_BLOCK_COUNT {

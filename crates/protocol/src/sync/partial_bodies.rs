@@ -8,11 +8,13 @@ use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
 use crate::wire::event::Actions;
 use crate::wire::job::Job;
-use crate::wire::message::Control;
+use crate::wire::message::{Control, Load};
 use crate::wire::piece::PieceMask;
 
 /// Pieces that arrive within this time of an offer share the next one.
 const OFFER_INTERVAL: Duration = Duration::from_millis(100);
+/// The same on a full uplink, which has more subscribers and takes seconds for a piece.
+const LOADED_OFFER_INTERVAL: Duration = Duration::from_millis(300);
 /// A body that gains no piece for this long is evicted, so that bodies that nobody completes cannot fill the memory.
 const PARTIAL_BODY_LIFETIME: Duration = Duration::from_secs(30);
 
@@ -88,7 +90,13 @@ impl PartialBodies {
     }
 
     /// Tells each subscriber of the new pieces that it may lack. One that is far behind can wait for the whole body.
-    pub(super) fn offer_pieces(&mut self, node: &NodeState, fetcher: &Fetcher, actions: &mut Actions) {
+    pub(super) fn offer_pieces(
+        &mut self,
+        node: &NodeState,
+        fetcher: &Fetcher,
+        actions: &mut Actions,
+        load: Load,
+    ) {
         let now = node.get_time();
         if now < self.next_offer_at {
             return;
@@ -99,7 +107,8 @@ impl PartialBodies {
             if new_pieces == 0 {
                 continue;
             }
-            self.next_offer_at = now + OFFER_INTERVAL;
+            self.next_offer_at =
+                now + if load == Load::Serving { LOADED_OFFER_INTERVAL } else { OFFER_INTERVAL };
             for (connection, peer) in fetcher.peers.iter() {
                 if peer.announcement.is_subscribed
                     && !peer.is_syncing()

@@ -10,3 +10,4 @@ mod reads;
 mod rebuild;
 mod slice_copy;
 mod slots;
+mod subscriptions;
