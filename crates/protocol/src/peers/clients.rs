@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::Peering;
+use super::introductions::IDLE_PEER_COUNT;
 use super::standing::MAX_OFFER_COUNT;
 use crate::wire::event::Actions;
 use crate::wire::ids::ConnectionId;
@@ -37,6 +38,13 @@ impl Peering {
         }
     }
 
+    pub(super) fn count_introduced_clients(&self, now: Duration) -> usize {
+        self.connections
+            .iter()
+            .filter(|(_, peer)| peer.introducer.is_some() && now < peer.client_until)
+            .count()
+    }
+
     /// Frees the sockets for this node's offers. A slice has only a few useful droplets for each joiner, so a fast uplink
     /// needs several new clients a second.
     pub(super) fn release_idle_clients(&mut self, now: Duration, actions: &mut Actions) {
@@ -50,7 +58,8 @@ impl Peering {
         });
         let mut ranked = Vec::from_iter(idle.map(|(id, peer)| (peer.client_until, id)));
         ranked.sort_unstable();
-        let release_count = (self.count_introduced_sockets(now) + MAX_OFFER_COUNT)
+        // New clients first displace the other introduced peers, down to `IDLE_PEER_COUNT`.
+        let release_count = (self.count_introduced_clients(now) + IDLE_PEER_COUNT + MAX_OFFER_COUNT)
             .saturating_sub(self.get_introduced_limit());
         for (_, id) in ranked.into_iter().take(release_count) {
             self.close_connection(now, id, "requests no history, and other joiners need its slot", actions);

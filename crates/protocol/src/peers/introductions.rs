@@ -24,7 +24,7 @@ use crate::wire::peering_message::{
 };
 
 /// The introduced peers that an undialable node always seeks, since dialable uplinks cannot carry all new blocks.
-const IDLE_PEER_COUNT: usize = 12;
+pub(super) const IDLE_PEER_COUNT: usize = 12;
 /// An undialable node offers its uplink while it has fewer introduced peers.
 const OFFERING_PEER_COUNT: usize = 30;
 const MAX_PEERS_PER_INTRODUCER: usize = 4;
@@ -505,9 +505,7 @@ impl Peering {
         if self.demand.is_joiner {
             return limit;
         }
-        let clients =
-            self.connections.iter().filter(|(_, peer)| peer.introducer.is_some() && now < peer.client_until);
-        let free_count = limit.saturating_sub(clients.count() + MAX_OFFER_COUNT);
+        let free_count = limit.saturating_sub(self.count_introduced_clients(now) + MAX_OFFER_COUNT);
         free_count.clamp(IDLE_PEER_COUNT, OFFERING_PEER_COUNT).min(limit)
     }
 

@@ -284,3 +284,30 @@ fn introducers_that_ignore_offers_do_not_hide_a_holder() {
     let attempt_count = network.nodes[holder].attempts.len();
     assert!(attempt_count >= 50, "{attempt_count}");
 }
+
+#[test]
+fn holder_keeps_a_few_idle_clients_while_other_peers_fill_its_sockets() {
+    let mut network = create_holders(60, |_| FOLLOWER);
+    let demand = Demand { outbound_count: 32, introduced_count: 24, are_peers_loaded: true, ..HOLDER };
+    network.nodes[INTRODUCER_COUNT].peering.set_demand(demand);
+    network.run_for_s(30);
+    let joiner = add_joiner(&mut network, false);
+    suppress_ordinary_requests(&mut network, joiner);
+    network.run_for_s(5);
+    let find_client = |network: &Network| {
+        network.nodes[INTRODUCER_COUNT]
+            .peers
+            .iter()
+            .find(|(_, peer)| peer.slice as usize == joiner)
+            .map(|(&id, _)| id)
+    };
+    let client = find_client(&network).unwrap();
+    network.call_node(INTRODUCER_COUNT, |peering, now, actions| {
+        for address in (1000..1003).map(create_address) {
+            let introduction = Introduction { key: PeerKey([7; 32]), address, is_dialable: true };
+            peering.start_attempt(now.monotonic, client, introduction, None, actions);
+        }
+    });
+    network.run_for_s(5);
+    assert_eq!(find_client(&network), Some(client));
+}
