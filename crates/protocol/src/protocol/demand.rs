@@ -34,7 +34,7 @@ const MIN_REBUILD_INTRODUCED_COUNT: usize = 64;
 /// A holder that has this many headers past its gapless bodies takes no further joiner. Readiness allows twice as many.
 const MAX_OFFERING_LAG_BLOCK_COUNT: u64 = 10;
 /// Where inbound slots are scarce, a rebuild keeps one outbound connection for this many symbols of an epoch. Those
-/// slices would complete a peel, and spent ones are replaced.
+/// slices would complete a peel, and spent ones are replaced. While its peers stay full, it yields up to half of them.
 const SYMBOLS_PER_SCARCE_SLOT: usize = 8;
 /// A dialable joiner that has fewer other joiners as peers seeks them through introducers.
 const MIN_PARTNER_COUNT: usize = 12;
@@ -97,6 +97,8 @@ pub(crate) struct PeerDemand {
     rebuild_introduced_count: usize,
     /// Until this time, the rebuild competes with other joiners for inbound slots.
     scarce_until: Duration,
+    /// The intervals of that competition in which its peers were still full.
+    yielded_slot_count: usize,
 }
 
 impl PeerDemand {
@@ -129,10 +131,16 @@ impl PeerDemand {
             self.scarce_until = now + SCARCITY_HOLD_TIME;
         }
         let are_slots_scarce = is_joiner && now < self.scarce_until;
+        if !are_slots_scarce {
+            self.yielded_slot_count = 0;
+        } else if now >= self.replace_at && peering.are_peers_full(now) {
+            self.yielded_slot_count += 1;
+        }
         self.rebuild_outbound_count = match need {
             PeerNeed::Rebuilding { is_from_window: false, .. } if are_slots_scarce => {
-                (usize::from(node.config.coding.symbol_count) / SYMBOLS_PER_SCARCE_SLOT)
-                    .clamp(MIN_WINDOW_OUTBOUND_COUNT, MIN_REBUILD_OUTBOUND_COUNT)
+                let count = (usize::from(node.config.coding.symbol_count) / SYMBOLS_PER_SCARCE_SLOT)
+                    .min(MIN_REBUILD_OUTBOUND_COUNT);
+                count.saturating_sub(self.yielded_slot_count).max(count / 2).max(MIN_WINDOW_OUTBOUND_COUNT)
             }
             PeerNeed::Rebuilding { .. } if are_slots_scarce => MIN_WINDOW_OUTBOUND_COUNT,
             PeerNeed::Rebuilding { epoch, is_from_window, .. } => {

@@ -12,8 +12,8 @@ use crate::common::*;
 const HOLDER_COUNT: u32 = 300;
 const REFUSAL_REASON: &str = "no inbound slot is free";
 
-/// Returns the connections that a rebuild keeps after 8 s and after 30 s, if it requests no droplet.
-fn count_kept_holders(reason: &str, goodbye_count: usize, loaded_count: u32) -> [usize; 2] {
+/// Returns the connections that a rebuild keeps after 8 s and after 80 s, if it requests no droplet.
+fn count_kept_holders(reason: &str, count_goodbyes: fn(u32) -> u32, loaded_count: u32) -> [usize; 2] {
     let stored = StoredState { slice: Some(500), ..create_stored_state(1, Inventory::default()) };
     let mut network = Network::new(Config { is_full_rebuild: true, ..create_config() }, stored);
     for slice in 0..HOLDER_COUNT {
@@ -23,28 +23,37 @@ fn count_kept_holders(reason: &str, goodbye_count: usize, loaded_count: u32) -> 
             Announcement { slice, slice_epochs: [0..1; 1].into(), load, ..Default::default() },
         );
     }
-    for _ in 0..goodbye_count {
-        let connection = network.connect_peer(false, Announcement::default());
-        let goodbye = PeeringMessage::Goodbye(reason.to_owned());
-        network.send_control(Duration::from_secs(1), connection, Control::Peering(goodbye));
+    let mut counts = Vec::new();
+    for elapsed_s in 1..=80 {
+        for _ in 0..count_goodbyes(elapsed_s) {
+            let connection = network.connect_peer(false, Announcement::default());
+            let goodbye = PeeringMessage::Goodbye(reason.to_owned());
+            network.send_control(Duration::from_millis(500), connection, Control::Peering(goodbye));
+        }
+        network.run_for(1.0, |_, _| {});
+        counts.push(network.node.get_status(get_clocks(network.elapsed)).peering.outbound_peer_count);
     }
-    [8.0, 22.0].map(|duration_s| {
-        network.run_for(duration_s, |_, _| {});
-        network.node.get_status(get_clocks(network.elapsed)).peering.outbound_peer_count
-    })
+    [counts[7], counts[79]]
 }
 
 #[test]
 fn refused_joiner_releases_idle_holders_and_leaves_room_for_substitutes() {
     for reason in [REFUSAL_REASON, "evicted at the inbound connection limit"] {
-        assert_eq!(count_kept_holders(reason, 40, HOLDER_COUNT), [126, 126]);
+        let counts =
+            count_kept_holders(reason, |elapsed_s| if elapsed_s == 2 { 40 } else { 0 }, HOLDER_COUNT);
+        assert!(counts.iter().all(|count| (120..=126).contains(count)), "{counts:?}");
     }
 }
 
 #[test]
+fn joiner_yields_half_of_those_slots_while_its_peers_stay_full() {
+    assert_eq!(count_kept_holders(REFUSAL_REASON, |_| 10, HOLDER_COUNT)[1], 63);
+}
+
+#[test]
 fn neither_load_nor_a_third_of_false_refusals_and_loads_reduces_the_connections() {
-    assert_eq!(count_kept_holders(REFUSAL_REASON, 0, HOLDER_COUNT), [300, 300]);
-    assert_eq!(count_kept_holders(REFUSAL_REASON, 100, HOLDER_COUNT / 3), [300, 300]);
+    assert_eq!(count_kept_holders(REFUSAL_REASON, |_| 0, HOLDER_COUNT), [300, 300]);
+    assert_eq!(count_kept_holders(REFUSAL_REASON, |_| 10, HOLDER_COUNT / 3), [300, 300]);
 }
 
 /// Whether a joiner withdraws its standing requests once it lacks only `body_count` unsealed bodies.
