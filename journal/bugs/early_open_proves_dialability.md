@@ -9,6 +9,7 @@
   and neither does the simulator, so part of the machines' gap came from the emulation. On any network, a full dialable joiner also refused the holder that it had requested.
 - **Fix:** the hello of an introduced connection has bit 24. The receiver treats the peer as introduced, gives it an introduced slot once its own introduction
   arrives, and closes it after 5 s otherwise. A requested peer may end an unexpired lease.
+- **Check:** the same 80 processes then had no such node in 80 s.
 - **Left:** earlier releases send no such bit.
 - **Tests:** `open_that_precedes_its_introduction_proves_no_dialability`, `false_claim_of_an_introduction_takes_no_introduced_slot_and_is_closed`,
   `full_joiner_admits_the_holders_that_it_has_requested`.
