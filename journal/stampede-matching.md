@@ -24,7 +24,8 @@ is probably the largest cause, and partly an effect of how the test network emul
 | A follower that lacked one peer dialed as often as a joiner. | A refusal costs it up to four times as much of its budget. |
 | Dialable joiners met only by chance. | One with fewer than 12 partners among loaded holders leaves offers too. |
 
-No peer can claim anything new, apart from the bit of the bug above. Liars can refuse dials, but the lower target also needs a third of the dialed holders to announce `Serving`.
+No peer can claim anything new, apart from the bit of the bug above. Liars can refuse dials, but the lower target also needs a third of the dialed holders to announce `Serving`, and at first most dialed peers
+to be serving or joining. The first build lacked that majority, so a third of liars could have limited a lone joiner.
 
 ## Results
 

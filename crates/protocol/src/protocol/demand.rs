@@ -126,8 +126,11 @@ impl PeerDemand {
                 < node.local.get_first_missing_height() + MAX_OFFERING_LAG_BLOCK_COUNT;
         let are_peers_loaded = if is_joiner { !fetcher.requests.is_link_limited() } else { has_spare_uplink }
             && are_drawn_peers_loaded(fetcher);
-        // Liars can refuse a dial, but are too few to feign the load.
-        if is_joiner && are_peers_loaded && (now < self.scarce_until || peering.are_peers_full(now)) {
+        // Liars can refuse a dial and announce a load, but are too few to be most of the dialed peers.
+        if is_joiner
+            && are_peers_loaded
+            && (now < self.scarce_until || peering.are_peers_full(now) && are_most_drawn_peers_busy(fetcher))
+        {
             self.scarce_until = now + SCARCITY_HOLD_TIME;
         }
         let are_slots_scarce = is_joiner && now < self.scarce_until;
@@ -290,6 +293,11 @@ pub(super) fn are_drawn_peers_loaded(fetcher: &Fetcher) -> bool {
     let outbound = fetcher.peers.iter().filter(|(_, peer)| peer.info.is_outbound && !peer.is_syncing());
     3 * outbound.clone().filter(|(_, peer)| peer.announcement.load == Load::Serving).count()
         > outbound.count()
+}
+
+fn are_most_drawn_peers_busy(fetcher: &Fetcher) -> bool {
+    let outbound = fetcher.peers.iter().filter(|(_, peer)| peer.info.is_outbound);
+    2 * outbound.clone().filter(|(_, peer)| peer.announcement.load != Load::Idle).count() > outbound.count()
 }
 
 fn find_replacement_reason(peer: &Peer, need: PeerNeed) -> Option<&'static str> {

@@ -51,9 +51,9 @@ fn joiner_yields_half_of_those_slots_while_its_peers_stay_full() {
 }
 
 #[test]
-fn neither_load_nor_a_third_of_false_refusals_and_loads_reduces_the_connections() {
+fn neither_load_nor_a_minority_of_false_refusals_and_loads_reduces_the_connections() {
     assert_eq!(count_kept_holders(REFUSAL_REASON, |_| 0, HOLDER_COUNT), [300, 300]);
-    assert_eq!(count_kept_holders(REFUSAL_REASON, |_| 10, HOLDER_COUNT / 3), [300, 300]);
+    assert_eq!(count_kept_holders(REFUSAL_REASON, |_| 10, HOLDER_COUNT * 2 / 5), [300, 300]);
 }
 
 /// Whether a joiner withdraws its standing requests once it lacks only `body_count` unsealed bodies.
