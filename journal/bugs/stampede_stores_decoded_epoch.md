@@ -5,7 +5,7 @@
 
 | What a node did | Cause | Now |
 | --- | --- | --- |
-| A returning node wrote the rest of its partly raw epoch. | Its decoder waited at most 30 s for a proof, and 4 s if no uplink was full. | It writes only if the challenge has stalled, and either no holder is loaded or refuses a slot, or the peers that its dials have reached are too few in any case. Failed dials and gossip defer nothing. |
+| A returning node wrote the rest of its partly raw epoch. | Its decoder waited at most 30 s for a proof, and 4 s if no uplink was full. | It writes only if the challenge has stalled, and either no holder is loaded or remains to be asked, or the known peers are too few in any case. Failed dials defer nothing, and gossip at most [10 minutes](one_raw_copy_spreads_saved_epoch.md). |
 | Its proof never ended among full holders. | Samples expired after 30 s, while a refusing holder is dialed again every 8 s. | Such a wait extends the challenge, to at most 10 minutes. |
 | A newcomer copied the old tails of returning nodes. | `is_kept_raw_by_most_holders` counted any overlap, and the load of holders was hidden by other joiners among the peers. | A peer counts only with the whole epoch, less the newest 20 blocks. The load is that of the dialed holders. |
 | A joiner that had delivered the just-sealed epoch downloaded 67 to 140 MB of it raw. | Retention selected it, while its complete decoder waited for a proof. | A partly raw epoch that retention or an audit finds unsaved is written from the decoder at once. |

@@ -60,6 +60,15 @@ fn share_votes(subnet_cap: u32, ips: impl Iterator<Item = IpAddr> + Clone) -> im
     })
 }
 
+/// Like [`share_votes`], in integer units whose sums are exact for up to 16 peers in a subnet.
+pub(crate) fn share_vote_units(
+    subnet_cap: u32,
+    ips: impl Iterator<Item = IpAddr> + Clone,
+) -> impl Iterator<Item = i64> {
+    const UNITS_PER_VOTE: f64 = 720_720.0;
+    share_votes(subnet_cap, ips).map(|vote| (vote * UNITS_PER_VOTE).round() as i64)
+}
+
 /// Returns the median of the values that witnesses report, by their votes. Of two middle values it takes the greater.
 pub(crate) fn compute_median<T: Copy + Ord>(subnet_cap: u32, reports: &[(T, IpAddr)]) -> Option<T> {
     let votes = Vec::from_iter(share_votes(subnet_cap, reports.iter().map(|report| report.1)));

@@ -44,6 +44,10 @@ impl DecodedEpoch {
         }
     }
 
+    pub(super) fn get_stall_time(&self, now: Duration) -> Duration {
+        now - self.progress_at
+    }
+
     pub(super) fn is_stalled(&self, node: &NodeState, fetcher: &Fetcher, are_holders_loaded: bool) -> bool {
         let coding = &node.config.coding;
         let latency_s =
@@ -52,6 +56,6 @@ impl DecodedEpoch {
             true => CHALLENGE_TIMEOUT,
             false => STALL_TIMEOUT + Duration::from_secs_f64(STALL_LATENCY_COUNT * latency_s),
         };
-        node.get_time() > self.progress_at + timeout.min(CHALLENGE_TIMEOUT)
+        self.get_stall_time(node.get_time()) > timeout.min(CHALLENGE_TIMEOUT)
     }
 }

@@ -25,6 +25,7 @@ use crate::state::node::NodeState;
 use crate::sync::raw_budget::{
     MAX_RETAINED_EPOCH_COUNT, has_lost_holders, has_too_few_holders, is_unsavable, may_be_partitioned,
 };
+use crate::witnesses::share_vote_units;
 
 /// This many are drawn uniformly, which false offers cannot bias. The others are those with the fewest offers.
 const UNIFORM_EPOCH_COUNT: usize = MAX_RETAINED_EPOCH_COUNT / 2;
@@ -321,7 +322,7 @@ impl Retention {
         }
     }
 
-    /// Selects among the epochs that most subnets offer raw, which a third of liars cannot feign. One offer suffices
+    /// Selects among the epochs that most peers offer raw, which a third of liars cannot feign. One offer suffices
     /// below `audited_epoch_count`, where a proof was already sought, and if the connected peers are all that the node
     /// knows and claim too few slices.
     fn select_within_budget(
@@ -340,7 +341,8 @@ impl Retention {
             self.discovery_ended_at.is_some_and(|ended_at| now >= ended_at + DISCOVERY_DELAY);
         let offer_counts = sum_overlaps(offers.values().map(|heights| (heights, 1)), u64::MAX);
         // One subnet is no majority, since it may just have answered first.
-        let common_heights = select_epochs(&offer_counts, |&count| count > 1 && 2 * count > offers.len());
+        let common_heights =
+            &select_epochs(&offer_counts, |&count| count > 1) & &find_common_heights(node, fetcher);
         let find_epochs = |heights: &RangeSet<u64>| RangeSet::from_iter(local.iter_contained_epochs(heights));
         let offered_epochs =
             &find_epochs(&select_epochs(&offer_counts, |&count| count > 0)) & &unproven_epochs;
@@ -348,6 +350,7 @@ impl Retention {
         if !(has_seen_network
             && offered_epochs.first().is_some_and(|epochs| {
                 has_too_few_claims(node, peering, fetcher, epochs.start, node.config.max_holders_per_subnet)
+                    && is_unsavable(node, peering, fetcher, epochs.start)
             }))
         {
             candidates.remove(audited_epoch_count..u64::MAX);
@@ -409,30 +412,47 @@ fn filter_runs(
     runs.take(MAX_COUNTED_RUN_COUNT).filter(|run| predicate(run.start)).collect()
 }
 
-/// The epochs that most of the subnets that hold them keep raw, and those of them that several do.
+/// Pairs each of `peers` with its share of the votes of its subnet. One raw copy must not speak for a whole subnet.
+fn list_voters<'a>(node: &NodeState, peers: impl Iterator<Item = &'a Peer>) -> Vec<(&'a Peer, i64)> {
+    let peers = Vec::from_iter(peers);
+    let ips = peers.iter().map(|peer| peer.info.address.ip());
+    peers.iter().copied().zip(share_vote_units(node.config.max_holders_per_subnet, ips)).collect()
+}
+
+/// The epochs that most of their holders keep raw, and those of them that several subnets do.
 fn find_majority_epochs(
     node: &NodeState,
     fetcher: &Fetcher,
     is_witness: impl Fn(&Peer) -> bool,
 ) -> (RangeSet<u64>, RangeSet<u64>) {
+    let find_epochs =
+        |heights: &RangeSet<u64>| RangeSet::from_iter(node.local.iter_contained_epochs(heights));
     // A suspect counts, since a slow local link makes every holder one.
-    let (local, offers) = (&node.local, collect_offers(fetcher, &is_witness, |_| true));
-    // For each subnet: the epochs that it keeps raw, and those that it holds in either form.
-    let mut holdings = BTreeMap::from_iter(offers.iter().map(|(&subnet, heights)| {
-        let raw_epochs = RangeSet::from_iter(local.iter_contained_epochs(heights));
-        (subnet, (raw_epochs.clone(), raw_epochs))
+    let holders = fetcher.peers.iter().map(|(_, peer)| peer).filter(|peer| {
+        is_witness(peer) && !(peer.announcement.slice_epochs.is_empty() && peer.unsaved_heights.is_empty())
+    });
+    // For each holder: the epochs that it keeps raw, and those that it holds in either form.
+    let votes = Vec::from_iter(list_voters(node, holders).into_iter().flat_map(|(peer, vote)| {
+        let raw_epochs = find_epochs(&peer.unsaved_heights);
+        [(&raw_epochs | &peer.announcement.slice_epochs, -vote), (raw_epochs, 2 * vote)]
     }));
-    for (_, peer) in fetcher.peers.iter().filter(|(_, peer)| is_witness(peer)) {
-        let (_, held_epochs) = holdings.entry(peer.info.subnet).or_default();
-        held_epochs.extend(peer.announcement.slice_epochs.iter().cloned());
-    }
-    let votes = holdings.values().flat_map(|(raw_epochs, held_epochs)| [(raw_epochs, 2), (held_epochs, -1)]);
-    let majority_epochs =
-        select_epochs(&sum_overlaps(votes, local.get_epoch_count()), |&margin: &i64| margin > 0);
-    let raw_counts =
-        sum_overlaps(holdings.values().map(|(raw_epochs, _)| (raw_epochs, 1)), local.get_epoch_count());
+    let epoch_count = node.local.get_epoch_count();
+    let margins = sum_overlaps(votes.iter().map(|(epochs, vote)| (epochs, *vote)), epoch_count);
+    let majority_epochs = select_epochs(&margins, |&margin| margin > 0);
+    let offers = Vec::from_iter(collect_offers(fetcher, &is_witness, |_| true).values().map(find_epochs));
+    let raw_counts = sum_overlaps(offers.iter().map(|epochs| (epochs, 1)), epoch_count);
     let shared_epochs = &majority_epochs & &select_epochs(&raw_counts, |&count| count > 1);
     (majority_epochs, shared_epochs)
+}
+
+/// The heights that most connected peers offer raw. A suspect's offer does not count.
+fn find_common_heights(node: &NodeState, fetcher: &Fetcher) -> RangeSet<u64> {
+    let voters =
+        list_voters(node, fetcher.peers.iter().map(|(_, peer)| peer).filter(|peer| !peer.info.is_introduced));
+    let total: i64 = voters.iter().map(|(_, vote)| vote).sum();
+    let offers = voters.iter().filter(|(peer, _)| !peer.is_suspect());
+    let votes = sum_overlaps(offers.map(|(peer, vote)| (&peer.unsaved_heights, *vote)), u64::MAX);
+    select_epochs(&votes, |&vote| 2 * vote > total)
 }
 
 /// The heights that the witnesses of each connected subnet offer raw, of those that `is_trusted` accepts.

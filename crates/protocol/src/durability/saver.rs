@@ -24,6 +24,7 @@ use crate::state::holders::{
     record_holders,
 };
 use crate::state::node::NodeState;
+use crate::sync::raw_budget::is_unsavable;
 use crate::wire::event::Actions;
 use crate::wire::ids::ConnectionId;
 use crate::wire::job::{BlockOrigin, Job, LocalError};
@@ -225,7 +226,16 @@ impl Saver {
                 let has_failed = !self.running_epochs.contains(&epoch)
                     && decoded.is_stalled(node, fetcher, are_holders_loaded(node, peering, fetcher));
                 let must_store = match decoded.is_partial {
-                    true => has_failed && !self.awaits_holders(node, peering, fetcher, epoch),
+                    true => {
+                        has_failed
+                            && !self.awaits_holders(
+                                node,
+                                peering,
+                                fetcher,
+                                epoch,
+                                decoded.get_stall_time(now),
+                            )
+                    }
                     false => has_failed || decoded.is_overdue(now),
                 };
                 stored_epoch = stored_epoch.or(must_store.then_some(epoch));
@@ -235,13 +245,22 @@ impl Saver {
         stored_epoch
     }
 
-    /// Whether load keeps holders from being asked, and those that this node has reached may save `epoch`.
-    fn awaits_holders(&self, node: &NodeState, peering: &Peering, fetcher: &Fetcher, epoch: u64) -> bool {
-        self.tour.as_ref().is_some_and(|tour| {
-            (peering.iter_refusing_addresses(node.now).next().is_some()
-                || are_holders_loaded(node, peering, fetcher))
-                && tour.may_have_enough_holders(node, peering, fetcher, epoch)
-        })
+    /// Whether holders remain to be asked or are loaded, and may save `epoch`. Addresses that no dial has reached count
+    /// only for a limited time, since liars can make up any number.
+    fn awaits_holders(
+        &self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
+        epoch: u64,
+        stall_time: Duration,
+    ) -> bool {
+        (peering.iter_undialed_records().next().is_some() || are_holders_loaded(node, peering, fetcher))
+            && (stall_time < MAX_CHALLENGE_DURATION && !is_unsavable(node, peering, fetcher, epoch)
+                || self
+                    .tour
+                    .as_ref()
+                    .is_some_and(|tour| tour.may_have_enough_holders(node, peering, fetcher, epoch)))
     }
 
     pub(crate) fn handle_response(

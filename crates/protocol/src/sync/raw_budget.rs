@@ -16,6 +16,7 @@ use crate::state::holders::{
 };
 use crate::state::node::NodeState;
 use crate::wire::message::MAX_NEW_BLOCK_COUNT;
+use crate::witnesses::Votes;
 
 /// A node that holds this many sealed epochs raw fetches no further one that the network may have saved.
 pub const MAX_RETAINED_EPOCH_COUNT: usize = 8;
@@ -222,18 +223,18 @@ fn has_raw_majority(
     is_holder: impl Fn(&Peer) -> bool,
 ) -> bool {
     let heights = node.local.get_heights(epoch);
-    let count_subnets = |is_counted: &dyn Fn(&Peer) -> bool| {
-        let peers = fetcher.peers.iter().filter(|(_, peer)| is_witness(peer) && is_counted(peer));
-        BTreeSet::from_iter(peers.map(|(_, peer)| peer.info.subnet)).len()
-    };
     // The old tail of a returning node is no sign that the epoch is unsaved. The newest bodies are still being relayed.
     let relayed_start = node.local.get_next_height().saturating_sub(MAX_NEW_BLOCK_COUNT);
     let old_heights = heights.start..relayed_start.clamp(heights.start, heights.end);
     let is_raw = |peer: &Peer| {
         peer.unsaved_heights.overlaps(&heights) && peer.unsaved_heights.gaps(&old_heights).next().is_none()
     };
-    count_subnets(&|_| true) > 1
-        && 2 * count_subnets(&is_raw) > count_subnets(&|peer| is_raw(peer) || is_holder(peer))
+    let witnesses =
+        Vec::from_iter(fetcher.peers.iter().map(|(_, peer)| peer).filter(|peer| is_witness(peer)));
+    let holders = witnesses.iter().filter(|peer| is_raw(peer) || is_holder(peer));
+    let answers = Vec::from_iter(holders.map(|peer| (peer.info.address.ip(), is_raw(peer))));
+    witnesses.iter().any(|peer| peer.info.subnet != witnesses[0].info.subnet)
+        && Votes::count_answers(node.config.max_holders_per_subnet, answers.into_iter()).is_majority()
 }
 
 /// Whether `epoch` is not saved even if every address that remains to be dialed is a holder.

@@ -444,7 +444,8 @@ impl Coverage {
         let raw_epochs = node.local.get_complete_raw_epochs().union(&audit.raw_epochs);
         raw_epochs.for_each(|epochs| coded_tallies.remove(epochs));
         // A third of the peers cannot cause this, but a crowd of newcomers can, and repair would add to it.
-        if is_unknown && busy_holder_count > live_slice_count {
+        let refusal_count = peering.iter_refusing_addresses(node.now).count() as u32;
+        if is_unknown && busy_holder_count + refusal_count > live_slice_count {
             tracing::info!(epoch, busy_holder_count, "most holders did not answer an audit");
             // Loaded holders refuse a background audit, so it shows nothing.
             if kind == AuditKind::Sampling && !audit.is_background {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cistern_protocol::*;
 
-use super::network::Behavior::*;
+use super::network::Behavior::{self, *};
 use super::network::*;
 use super::visits::add_listeners;
 use crate::common::receive_announcement;
@@ -218,4 +218,60 @@ fn block_is_not_unavailable_before_the_search_timeout_while_its_holders_have_no_
     add_full_listeners(&mut network, 100..110);
     assert!((0..50).all(|_| network.run_for(1).get_status().unavailable_height.is_none()));
     assert_eq!(network.run_for(30).get_status().unavailable_height, Some(0));
+}
+
+/// Connects ten holders in each of two subnets, of which the first `raw_count` also offer every epoch raw.
+fn add_shared_subnets(network: &mut Network, raw_count: u32, behavior: Behavior) -> &mut Network {
+    for slice in 0..20 {
+        let ip = [127, 9, slice as u8 / 10, slice as u8].into();
+        network.add_peer(slice, behavior, Some(ip), true, slice % 10 < raw_count);
+    }
+    network.add_records(100..200)
+}
+
+#[test]
+fn one_raw_copy_in_each_subnet_is_no_majority() {
+    for (subnet_cap, raw_count, is_write_expected) in
+        [(1, 1, false), (100, 1, false), (1, 6, true), (100, 6, true)]
+    {
+        // The first node has a part of the epoch, and the second has only its slice.
+        for raw_heights in [0..1, 0..0] {
+            let inventory = Inventory {
+                slice_epochs: create_set(0..30),
+                saved_epochs: create_set(1..30),
+                ..create_inventory(raw_heights.clone())
+            };
+            let mut network = create_node(30, inventory, |config| config.max_holders_per_subnet = subnet_cap);
+            add_shared_subnets(&mut network, raw_count, Honest)
+                .edit_announcements(|announcement| announcement.load = Load::Serving);
+            network.check_delay = Duration::from_secs(60);
+            let is_written = is_body_stored_within(&mut network, 1, 10);
+            assert_eq!(is_written, is_write_expected, "{subnet_cap}, {raw_count}, {raw_heights:?}");
+        }
+    }
+}
+
+#[test]
+fn one_raw_copy_in_each_subnet_does_not_lift_the_budget() {
+    let inventory = Inventory { slice_epochs: create_set(1..30), ..create_inventory(2..18) };
+    let mut network = create_node(30, inventory, |_| {});
+    add_shared_subnets(&mut network, 1, OnlySamples(&Busy));
+    assert!(!is_body_stored_within(&mut network, 0, 10));
+}
+
+#[test]
+fn decoded_epoch_is_not_stored_while_dials_to_further_holders_are_slow() {
+    let mut network = create_node(1, create_inventory(0..1), |_| {});
+    network.add_holders(0..10, Honest).add_records(100..200);
+    assert!(!is_body_stored_within(&mut network, 1, 25));
+}
+
+#[test]
+fn one_raw_offer_does_not_suffice_while_the_other_holders_have_no_free_slot() {
+    let mut network = create_node(1, create_inventory(0..0), |_| {});
+    network
+        .add_holders(0..5, Honest)
+        .add_raw_holders(5..6, Honest)
+        .edit_announcements(|announcement| announcement.clock_unix_ms = 1);
+    assert!(!is_body_stored_within(add_full_listeners(&mut network, 100..130), 0, 60));
 }
