@@ -7,6 +7,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::class::{Class, ClassifiedRequest};
+use super::tiers::Tier;
 use crate::address::ClientGroup;
 use crate::wire::ids::{ConnectionId, RequestId};
 
@@ -25,6 +26,8 @@ const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Clients whose drain time exceeds that timeout are counted apart, so that they delay only each other.
 const MAX_UNSENT_RELAY_COUNT: usize = 2;
 pub(super) const RELAY_STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A read may exceed the slots if reads then are at most one in this many of the responses under way.
+const READ_COUNT_DIVISOR: usize = 3;
 const INITIAL_DURATION: Duration = Duration::from_secs(1);
 const MAX_DURATION: Duration = Duration::from_secs(15);
 /// What an idle socket takes at once, whatever its client's rate.
@@ -80,6 +83,8 @@ pub(super) struct Responses {
     pub(super) typical_duration: Option<Duration>,
     /// The size of the last of those responses.
     typical_bytes: u64,
+    /// All bytes that sockets have taken.
+    pub(super) total_sent_bytes: u64,
     drain_records: FxHashMap<ClientGroup, DrainRecord>,
 }
 
@@ -122,6 +127,7 @@ impl Responses {
             return 0;
         }
         response.sent_bytes += added_bytes;
+        self.total_sent_bytes += added_bytes;
         let is_large_body = response.classified.is_large_new_body();
         for (_, response) in self.entries.range_mut(get_key_range(key.0)) {
             (response.drained_bytes, response.drained_at) = (response.drained_bytes + added_bytes, now);
@@ -270,6 +276,12 @@ impl Responses {
                 && now < *started_at + STALL_FACTOR * RELAY_STALL_TIMEOUT
         };
         !self.entries.values().any(holds_slot)
+    }
+
+    /// Whether a read may start although the slots are full, since all droplets of its plan wait for the last one.
+    pub(super) fn has_reserved_read_slot(&self) -> bool {
+        let reads = self.entries.values().filter(|response| response.classified.tier == Some(Tier::Reads));
+        READ_COUNT_DIVISOR * (reads.count() + 1) <= self.entries.len() + 1
     }
 
     /// Returns a test of whether a client with a given drain time gets a piece or a small new body. These wait only

@@ -33,6 +33,13 @@ const MIN_VISIBLE_BUSY_FRACTION: f64 = 0.5;
 /// The decline drains this node's own queue sooner than this. A delay that remains is that of a longer route or of
 /// another upload, and becomes part of the base delays.
 const MAX_QUEUE_LIFETIME: Duration = Duration::from_secs(30);
+/// Slots are excessive if they hold more than this time of an uplink that has this fraction of its full rate, in more
+/// responses than any uplink needs to stay full.
+const MAX_SLOT_TIME_S: f64 = 1.0;
+const FULL_RATE_FRACTION: f64 = 0.8;
+const MAX_NEEDED_RESPONSE_COUNT: usize = 8;
+const EXCESS_DECLINE_PER_S: f64 = 0.3;
+const RATE_TIME_CONSTANT_S: f64 = 2.0;
 /// Responses may always take this long.
 const MIN_OVERLOAD_DURATION: Duration = Duration::from_millis(200);
 
@@ -49,6 +56,11 @@ pub(super) struct Slots {
     base_duration: Option<Duration>,
     /// Since when responses take over twice as long.
     overloaded_since: Option<Duration>,
+    /// [`Responses::total_sent_bytes`] at `sampled_at`.
+    total_sent_bytes: u64,
+    /// The moving average of the rate at which sockets take responses, and its value when the uplink was last mostly busy.
+    bytes_per_s: f64,
+    full_bytes_per_s: f64,
 }
 
 impl Slots {
@@ -101,17 +113,21 @@ impl Slots {
         let elapsed_s = (now - std::mem::replace(&mut self.sampled_at, now)).as_secs_f64();
         self.busy_fraction += elapsed_s.min(MAX_BUSY_SAMPLE_S) / BUSY_TIME_CONSTANT_S
             * (f64::from(is_busy) - self.busy_fraction);
-        if !is_busy {
+        self.update_rate(elapsed_s, responses);
+        let is_excessive = self.is_excessive(now, responses);
+        if !is_busy && !is_excessive {
             self.idle_at = now;
         }
         self.detect_hidden_overload(now, responses);
+        let queue_decline_per_s = MAX_DECLINE_PER_S * (delay_s / MAX_DECLINE_DELAY_S).min(1.0).powi(2);
         let change_per_s = match (is_busy, is_limiting, self.overloaded_since) {
             // Whole bodies or the household cause a queue that no slot holds.
             (true, ..) if responses.entries.values().all(|response| response.classified.tier.is_none()) => {
                 0.0
             }
+            _ if is_excessive => -EXCESS_DECLINE_PER_S.max(queue_decline_per_s),
             (true, ..) => -f64::max(
-                MAX_DECLINE_PER_S * (delay_s / MAX_DECLINE_DELAY_S).min(1.0).powi(2),
+                queue_decline_per_s,
                 STANDING_DECLINE_PER_S * self.busy_fraction.powi(STANDING_EXPONENT),
             ),
             (false, false, _) => 0.0,
@@ -120,6 +136,25 @@ impl Slots {
         };
         self.byte_count =
             (self.byte_count * (change_per_s * elapsed_s.min(max_elapsed_s)).exp()).max(MIN_BYTES);
+    }
+
+    fn update_rate(&mut self, elapsed_s: f64, responses: &Responses) {
+        let added_bytes = responses.total_sent_bytes
+            - std::mem::replace(&mut self.total_sent_bytes, responses.total_sent_bytes);
+        self.bytes_per_s = (self.bytes_per_s * RATE_TIME_CONSTANT_S + added_bytes as f64)
+            / (RATE_TIME_CONSTANT_S + elapsed_s);
+        if self.is_mostly_busy() {
+            self.full_bytes_per_s = self.bytes_per_s;
+        }
+    }
+
+    /// Many connections overflow a short buffer, and their losses empty it so often that echoes find no queue. Further slots
+    /// would only add connections, and lengthen each response.
+    fn is_excessive(&self, now: Duration, responses: &Responses) -> bool {
+        now < self.queue_visible_until
+            && self.bytes_per_s >= FULL_RATE_FRACTION * self.full_bytes_per_s
+            && self.byte_count > MAX_SLOT_TIME_S * self.bytes_per_s
+            && responses.entries.len() > MAX_NEEDED_RESPONSE_COUNT
     }
 
     /// Echoes pass the queue of an upload limit, and of a router with fair queueing. Only longer responses then show

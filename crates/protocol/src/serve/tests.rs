@@ -50,6 +50,8 @@ struct TestClient {
     window: usize,
     downlink_bytes_per_s: f64,
     ignores_busy: bool,
+    /// Whether its echoes find a short queue, which losses empty for a third of the time.
+    has_lossy_queue: bool,
     /// `None` for droplets. Each response has the size of a droplet.
     request: Option<Request>,
     /// `None` for a loopback client.
@@ -114,7 +116,9 @@ fn run_server(uplink_bytes_per_s: f64, clients: &mut [TestClient], step: Duratio
                     && client.sending.iter().all(|sending| sending.0 != *id || !sending.2)
             };
             for id in client.echoes.extract_if(.., is_read) {
-                server.handle_echo_reply(now, (connection, id), now.as_millis() as u64, &mut actions);
+                let now_ms = now.as_millis() as u64;
+                let queue_ms = if client.has_lossy_queue && now_ms % 900 >= 300 { 50 } else { 0 };
+                server.handle_echo_reply(now, (connection, id), now_ms + queue_ms, &mut actions);
             }
             while client.outstanding.len() < client.window && (client.ignores_busy || now >= client.retry_at)
             {
@@ -209,6 +213,16 @@ fn overload_keeps_the_uplink_full_and_the_latency_bounded() {
     let p90_duration = compute_p90(clients.iter().flat_map(|client| &client.durations));
     assert!(p90_duration < MAX_LATENCY, "{p90_duration:?}");
     assert!(clients.iter().all(|client| client.latencies.len() >= 4));
+}
+
+#[test]
+fn slots_stay_bounded_although_losses_often_empty_a_short_queue() {
+    let mut clients =
+        Vec::from_iter((0..100).map(|_| TestClient { has_lossy_queue: true, ..create_client(2, 1e12) }));
+    run_server(2.5e6, &mut clients, Duration::from_millis(10), 9000);
+    assert!(count_received_bytes(&clients) > 0.9 * 90.0 * 2.5e6, "{}", count_received_bytes(&clients));
+    let p90_duration = compute_p90(clients.iter().flat_map(|client| &client.durations));
+    assert!(p90_duration < Duration::from_secs(2), "{p90_duration:?}");
 }
 
 #[test]
@@ -315,6 +329,18 @@ fn headers_overtake_waiting_droplets() {
         &mut actions,
     );
     assert_eq!(drain_actions(&mut actions), (vec![99], vec![]));
+}
+
+#[test]
+fn reads_exceed_full_slots_up_to_a_third_of_the_responses() {
+    let (mut server, mut actions) = (ServeQueue::new(MAX_UNSENT_BYTES), Actions::default());
+    server.slots.record_delivery(3 * DROPLET_BYTES);
+    for index in 0..10 {
+        let connection = ConnectionId(index);
+        let client = (connection, &create_peer(connection), Standing { stores_data: index >= 6, ..STANDING });
+        server.handle_request(Duration::ZERO, client, RequestId(index), DROPLET, &mut actions);
+    }
+    assert_eq!(drain_actions(&mut actions), (vec![0, 1, 2, 3, 6, 7], vec![]));
 }
 
 #[test]

@@ -27,17 +27,17 @@ const LAGGING_TIME_FACTOR: f64 = 2.5;
 /// that are needed otherwise, or within `MIN_HEDGED_COUNT`. On a congested link every request lags, also each new one.
 const MAX_HEDGED_FACTOR: usize = 2;
 const MIN_HEDGED_COUNT: usize = 32;
-/// The same among congested holders, where a fetch also requests a second plan (`journal/historic-reads.md`).
+/// The same among congested holders, where a fetch also requests further plans (`journal/historic-reads.md`).
 const MIN_CONGESTED_HEDGED_COUNT: usize = 64;
 /// A reader avoids lagging requests only while it expects to receive at most this many droplets for each target symbol.
 /// That binds where few slices make plans long, and trades latency for bytes there (`journal/roles.md`).
 const READER_DROPLETS_PER_TARGET: f64 = 2.5;
 /// That budget is lifted while no symbol has been verified for this long, since a response may drip without a timeout.
 const READER_STALL_TIME: Duration = Duration::from_secs(2);
-/// What the second plan pays for a droplet that the first one awaits: about as much as for two other droplets.
-const SHARED_DROPLET_COST: u32 = 60;
+/// A fetch requests one more plan for each such time that its oldest target has been missing.
+const PLAN_INTERVAL: Duration = Duration::from_secs(2);
 /// Among congested holders, a request's delay is weighed against at most this typical latency.
-const MAX_CONGESTED_LATENCY_S: f64 = 1.5;
+const MAX_CONGESTED_LATENCY_S: f64 = 1.0;
 /// Keeps the sum of a plan's costs in range.
 const MAX_ATTEMPT_COST: f64 = 1e5;
 /// Bounds the dials ahead of need that one plan causes.
@@ -116,8 +116,15 @@ impl SymbolFetch {
         self.attempts.len()
     }
 
-    fn has_received(&self, id: DropletId) -> bool {
-        self.attempts.iter().any(|attempt| attempt.droplet.id == id && attempt.request.is_none())
+    /// Whether the droplet is the node's own, or has arrived from a holder that has sent correct data.
+    fn has_trusted_response(&self, fetcher: &Fetcher, id: DropletId) -> bool {
+        let is_proven =
+            |connection| fetcher.peers.get(connection).is_some_and(|peer| !peer.is_on_probation());
+        self.attempts.iter().any(|attempt| {
+            attempt.droplet.id == id
+                && attempt.request.is_none()
+                && attempt.sender.is_none_or(|sender| is_proven(sender.0))
+        })
     }
 
     fn iter_requests<'a>(&self, fetcher: &'a Fetcher) -> impl Iterator<Item = &'a PendingRequest> {
@@ -294,16 +301,19 @@ impl SymbolFetch {
             }
         }
         if let Some(plan) = plan.as_ref().filter(|_| holders.is_congested) {
-            let is_missing = |id| plan.iter().any(|droplet| droplet.id == id) && !self.has_received(id);
-            let get_cost =
-                |id| Some(select_source(id, true)?.0 + u32::from(is_missing(id)) * SHARED_DROPLET_COST);
-            let mut second = list_unstarted(&self.planner.plan_droplets(targets, is_cached, get_cost), true);
-            second.retain(|(droplet, _)| !is_missing(droplet.id));
-            let new_count = unstarted.len() + second.len();
-            if pending_count + new_count <= min_hedged_count
-                && self.attempts.len() + new_count <= max_droplet_count
-            {
-                unstarted.extend(second);
+            let further_count = 1 + (now - self.oldest_targets.0).div_duration_f64(PLAN_INTERVAL) as usize;
+            let get_cost = |id| Some(select_source(id, true)?.0);
+            let is_trusted = |id| self.has_trusted_response(fetcher, id);
+            let further_plans =
+                self.planner.iter_further_plans(plan, targets, is_cached, get_cost, is_trusted);
+            for further in further_plans.take(further_count).map(|plan| list_unstarted(&Some(plan), true)) {
+                let new_count = unstarted.len() + further.len();
+                if pending_count + new_count > min_hedged_count
+                    || self.attempts.len() + new_count > max_droplet_count
+                {
+                    break;
+                }
+                unstarted.extend(further);
             }
         } else if !unstarted.is_empty() {
             let get_fallback_cost = |id| {

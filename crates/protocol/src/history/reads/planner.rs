@@ -10,6 +10,10 @@ const MAX_DEGREE: usize = 16;
 /// Among few slices, about one read in a hundred has a symbol that no such droplet reaches. A plan with one of up to this
 /// degree is still much shorter than a rebuild.
 const MAX_FALLBACK_DEGREE: usize = 64;
+/// What the second plan pays for a droplet of the first one that may yet fail: about as much as for two other droplets. Each
+/// later plan pays twice as much, since a symbol that is still missing has only long other routes.
+const SHARED_DROPLET_COST: u32 = 60;
+const MAX_FURTHER_PLAN_COUNT: u32 = 5;
 
 /// A droplet to obtain, with its neighbors.
 #[derive(Clone, Debug)]
@@ -86,6 +90,27 @@ impl ReadPlanner {
         });
         plan.is_complete.then(|| droplets.collect())
     }
+
+    /// Returns the new droplets of plans that avoid `first_plan` and each other, except for droplets that `is_trusted` accepts.
+    pub(super) fn iter_further_plans(
+        &self,
+        first_plan: &[PlannedDroplet],
+        targets: &[SymbolIndex],
+        is_cached: impl Fn(SymbolIndex) -> bool,
+        get_cost: impl Fn(DropletId) -> Option<u32>,
+        is_trusted: impl Fn(DropletId) -> bool,
+    ) -> impl Iterator<Item = Vec<PlannedDroplet>> {
+        let first_ids = first_plan.iter().map(|droplet| droplet.id);
+        let mut avoided_ids = FxHashSet::from_iter(first_ids.filter(|&id| !is_trusted(id)));
+        (0..MAX_FURTHER_PLAN_COUNT).map_while(move |index| {
+            let get_total_cost = |id| {
+                Some(get_cost(id)? + u32::from(avoided_ids.contains(&id)) * (SHARED_DROPLET_COST << index))
+            };
+            let mut plan = self.plan_droplets(targets, &is_cached, get_total_cost)?;
+            plan.retain(|droplet| !is_trusted(droplet.id) && avoided_ids.insert(droplet.id));
+            Some(plan)
+        })
+    }
 }
 
 #[cfg(test)]
@@ -93,6 +118,25 @@ mod tests {
     use cistern_ledger::{BlockId, ChainId};
 
     use super::*;
+
+    #[test]
+    fn later_plans_take_long_routes_that_the_second_one_avoids() {
+        let mut planner = ReadPlanner::new(DropletGraph::new(ChainId([1; 32]), BlockId([2; 32]), 256));
+        planner
+            .add_ids((0..90).flat_map(|slice| DropletId::list_slice(slice).take(SPARSE_SLOT_COUNT as usize)));
+        let count_symbols_with_one_route = |further_count| {
+            let has_one_route = |symbol: &SymbolIndex| {
+                let (targets, get_cost) = ([*symbol], |_| Some(40));
+                let plan = planner.plan_droplets(&targets, |_| false, get_cost).unwrap();
+                let further_plans =
+                    planner.iter_further_plans(&plan, &targets, |_| false, get_cost, |_| false);
+                further_plans.take(further_count).flatten().all(|droplet| !droplet.neighbors.contains(symbol))
+            };
+            (0..256).filter(has_one_route).count()
+        };
+        let counts = [1, usize::MAX].map(count_symbols_with_one_route);
+        assert!(counts[0] > 10 && counts[1] == 0, "{counts:?}");
+    }
 
     #[test]
     fn fallback_degree_reaches_the_symbols_that_sparser_droplets_miss() {
