@@ -110,7 +110,7 @@ pub(crate) struct Peer {
     /// Proven lies from the peer's address before it connected. Honest nodes may share that address.
     address_lie_count: u32,
     /// Whether an earlier connection of its address timed out before it had supplied data.
-    has_address_timed_out: bool,
+    pub(crate) has_address_timed_out: bool,
     /// The requests that have no response yet.
     pub(super) outstanding_count: u32,
     pub(super) outstanding_bytes: u64,

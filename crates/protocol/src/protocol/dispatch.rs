@@ -129,6 +129,7 @@ impl Protocol {
             let Self { node, peering, fetcher, actions, .. } = self;
             match change {
                 PeerChange::Joined(connection, info) => {
+                    self.serving.handle_joined(&info);
                     let address_lie_count = peering.get_lie_count(info.address.ip())
                         + fetcher.blame.count_drops(node.get_time(), info.address.ip());
                     fetcher.peers.insert(node.get_time(), connection, info, address_lie_count);

@@ -31,7 +31,7 @@ pub(super) const STANDING: Standing = Standing {
     supplied_bytes: 0,
     stores_data: false,
     is_syncing: false,
-    has_address_lie: false,
+    is_address_suspect: false,
 };
 
 /// A loopback client with an address of its own.

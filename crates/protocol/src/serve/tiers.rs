@@ -16,14 +16,16 @@ use super::responses::SMALL_RESPONSE_BYTES;
 use crate::address::ClientGroup;
 use crate::fetch::Peer;
 use crate::peers::PeerInfo;
-use crate::wire::ids::{ConnectionId, PeerKey, RequestId};
+use crate::wire::ids::{ConnectionId, RequestId};
 use crate::wire::message::Request;
 
 /// A further key at an address is on probation until it supplies data, or its connection has this age. A liar that changes
 /// its key after each ban also loses what it has fetched, and asks for it again.
 const PROBATION_TIME: Duration = Duration::from_secs(30);
-/// Bounds the memory of the first keys to about 400 KiB, and that of the read debts. Past it, all are forgotten.
-const MAX_ADDRESS_COUNT: usize = 3584;
+/// Bounds the memory of the first keys to about 400 KiB. Past it, all are forgotten.
+const MAX_ADDRESS_COUNT: usize = 14_336;
+/// The same for the read debts, most of which have ended by then.
+const MAX_READER_COUNT: usize = 896;
 /// Each supplied byte earns this many in [`Tier::SupplierRelay`], so one piece earns about one body.
 const RECIPROCATION_FACTOR: u64 = 32;
 /// A read has fewer requests than this at one holder. Further ones for data that their client stores are spare.
@@ -44,8 +46,8 @@ pub(crate) struct Standing {
     /// Whether the client is not syncing and announces that it stores the epoch or the body that it requests.
     pub(crate) stores_data: bool,
     pub(crate) is_syncing: bool,
-    /// Whether an earlier key at its address has lied.
-    pub(crate) has_address_lie: bool,
+    /// Whether an earlier connection of its address has lied, or has timed out with nothing supplied.
+    pub(crate) is_address_suspect: bool,
 }
 
 impl Standing {
@@ -62,7 +64,7 @@ impl Standing {
             supplied_bytes: peer.supplied_bytes,
             stores_data: stores_data && !peer.is_syncing(),
             is_syncing: peer.is_syncing(),
-            has_address_lie: peer.count_address_lies() > 0,
+            is_address_suspect: peer.count_address_lies() > 0 || peer.has_address_timed_out,
         }
     }
 }
@@ -105,8 +107,8 @@ pub(super) struct TieredQueue {
     reciprocated_bytes: FxHashMap<ConnectionId, u64>,
     /// When the debt of each client group in [`Tier::Reads`] ends.
     read_debt_ends: FxHashMap<ClientGroup, Duration>,
-    /// The key under which each address made its first request.
-    first_keys: FxHashMap<IpAddr, PeerKey>,
+    /// A prefix of the key under which each address first connected.
+    first_keys: FxHashMap<IpAddr, [u8; 8]>,
 }
 
 impl TieredQueue {
@@ -132,6 +134,15 @@ impl TieredQueue {
         self.queues.iter().map(|queue| queue.count_requests(connection)).sum()
     }
 
+    /// Returns whether the address of `peer` has had another key before.
+    pub(super) fn record_key(&mut self, peer: &PeerInfo) -> bool {
+        if self.first_keys.len() == MAX_ADDRESS_COUNT {
+            self.first_keys.clear();
+        }
+        let prefix = *peer.key.0.first_chunk().expect("a key is longer than its prefix");
+        *self.first_keys.entry(peer.address.ip()).or_insert(prefix) != prefix
+    }
+
     pub(super) fn push(
         &mut self,
         now: Duration,
@@ -140,11 +151,7 @@ impl TieredQueue {
     ) {
         let reciprocated_bytes = self.reciprocated_bytes.get(&connection).copied().unwrap_or(0);
         let has_supplied = standing.supplied_bytes > SMALL_RESPONSE_BYTES;
-        if self.first_keys.len() == MAX_ADDRESS_COUNT {
-            self.first_keys.clear();
-        }
-        let is_further_key = *self.first_keys.entry(peer.address.ip()).or_insert(peer.key) != peer.key
-            || standing.has_address_lie;
+        let is_further_key = self.record_key(peer) || standing.is_address_suspect;
         let has_read_credit =
             self.read_debt_ends.get(&request.group).is_none_or(|&debt_end| debt_end < now + MAX_READ_DEBT);
         let tier = match request.class {
@@ -204,7 +211,7 @@ impl TieredQueue {
         if tier == Tier::SupplierRelay {
             *self.reciprocated_bytes.entry(key.0).or_default() += request.byte_count;
         } else if tier == Tier::Reads {
-            if self.read_debt_ends.len() == MAX_ADDRESS_COUNT {
+            if self.read_debt_ends.len() == MAX_READER_COUNT {
                 self.read_debt_ends.clear();
             }
             let debt_end = self.read_debt_ends.entry(request.group).or_default();

@@ -91,11 +91,20 @@ fn new_bodies_of_syncing_clients_take_nothing_from_the_share_of_followers() {
 }
 
 #[test]
-fn first_key_at_an_address_that_has_lied_is_on_probation() {
-    let suspect = Standing { has_address_lie: true, ..NEW_CONNECTION };
+fn first_key_at_a_suspect_address_is_on_probation() {
+    let suspect = Standing { is_address_suspect: true, ..NEW_CONNECTION };
     let [new_share, old_share] = [suspect, Standing { connection_age: Duration::MAX, ..suspect }]
         .map(|standing| measure_share((standing, create_droplet), (STANDING, create_droplet)));
     assert!(new_share > 0.0 && new_share < 0.035 && old_share > 0.035, "{new_share}, {old_share}");
+}
+
+#[test]
+fn further_key_is_on_probation_although_the_first_one_requested_nothing() {
+    let (mut server, connection) = (ServeQueue::new(MAX_UNSENT_BYTES), ConnectionId(0));
+    server.handle_joined(&create_peer(connection));
+    let client = (connection, &PeerInfo { key: PeerKey([1; 32]), ..create_peer(connection) }, NEW_CONNECTION);
+    server.handle_request(Duration::ZERO, client, RequestId(0), DROPLET, &mut Actions::default());
+    assert_eq!(server.responses.entries[&(connection, RequestId(0))].classified.tier, Some(Tier::Spare));
 }
 
 #[test]
