@@ -248,16 +248,27 @@ impl Responses {
         self.iter_unsent().filter(|(_, response)| is_counted(response)).count()
     }
 
-    /// Whether `slot_bytes` admit any response, and whether they admit a small one. A response counts as
-    /// stalled only if it was so at `idle_at`, since a slow uplink delays it just as a slow client does.
-    pub(super) fn find_free_slots(&self, idle_at: Duration, slot_bytes: u64) -> (bool, bool) {
+    /// The responses that hold a slot. One counts as stalled only if it was so at `idle_at`, since a slow uplink delays it just
+    /// as a slow client does.
+    fn iter_slot_holders(&self, idle_at: Duration) -> impl Iterator<Item = &Response> {
         let stall_timeout = self.get_stall_timeout();
-        let holds_slot = |response: &&Response| {
+        self.entries.values().filter(move |response| {
             response.classified.tier.is_some() && idle_at < response.started_at + stall_timeout
-        };
+        })
+    }
+
+    /// The responses that hold a slot and are not small.
+    pub(super) fn count_slot_holders(&self, idle_at: Duration) -> usize {
+        self.iter_slot_holders(idle_at)
+            .filter(|response| response.classified.byte_count > SMALL_RESPONSE_BYTES)
+            .count()
+    }
+
+    /// Whether `slot_bytes` admit any response, and whether they admit a small one.
+    pub(super) fn find_free_slots(&self, idle_at: Duration, slot_bytes: u64) -> (bool, bool) {
         let (mut used_bytes, mut small_bytes) = (0, 0);
         for Response { classified: ClassifiedRequest { byte_count, .. }, is_sent, .. } in
-            self.entries.values().filter(holds_slot)
+            self.iter_slot_holders(idle_at)
         {
             let held_bytes = if *is_sent { byte_count / SENT_DIVISOR } else { *byte_count };
             used_bytes += held_bytes;

@@ -40,6 +40,13 @@ const FULL_RATE_FRACTION: f64 = 0.8;
 const MAX_NEEDED_RESPONSE_COUNT: usize = 8;
 const EXCESS_DECLINE_PER_S: f64 = 0.3;
 const RATE_TIME_CONSTANT_S: f64 = 2.0;
+/// New blocks are late from this lag on. Each response then has this much of the uplink's rate for each block of the lag, up to
+/// the maximum, so that a piece takes a half to a quarter of a second.
+pub(super) const MIN_LATE_BLOCK_COUNT: u64 = 4;
+const MAX_COUNTED_BLOCK_COUNT: u64 = 8;
+const RESPONSE_BYTES_PER_S_PER_BLOCK: u64 = 32 << 10;
+/// Fewer responses leave an uplink idle between them.
+const MIN_RESPONSE_COUNT: usize = 4;
 /// Responses may always take this long.
 const MIN_OVERLOAD_DURATION: Duration = Duration::from_millis(200);
 
@@ -71,6 +78,14 @@ impl Slots {
     /// A response starts while fewer bytes than this are under way, so one always does.
     pub(super) fn get_byte_count(&self) -> u64 {
         self.byte_count as u64
+    }
+
+    /// The responses that may share the uplink while new blocks are late. A link that queues each connection separately hides
+    /// its load from echoes, and gives a piece only the share of one connection.
+    pub(super) fn get_max_response_count(&self, lag_block_count: u64) -> usize {
+        let response_bytes_per_s =
+            RESPONSE_BYTES_PER_S_PER_BLOCK * lag_block_count.min(MAX_COUNTED_BLOCK_COUNT);
+        ((self.bytes_per_s / response_bytes_per_s as f64).ceil() as usize).max(MIN_RESPONSE_COUNT)
     }
 
     pub(super) fn is_in_slow_start(&self) -> bool {

@@ -79,7 +79,17 @@ fn create_client(window: usize, downlink_bytes_per_s: f64) -> TestClient {
 
 /// Runs for `step_count` steps of `step`. A job takes one step.
 fn run_server(uplink_bytes_per_s: f64, clients: &mut [TestClient], step: Duration, step_count: u32) {
-    let (mut server, mut actions, mut next_id) = (ServeQueue::new(MAX_UNSENT_BYTES), Actions::default(), 0);
+    run_queue(ServeQueue::new(MAX_UNSENT_BYTES), uplink_bytes_per_s, clients, step, step_count)
+}
+
+fn run_queue(
+    mut server: ServeQueue,
+    uplink_bytes_per_s: f64,
+    clients: &mut [TestClient],
+    step: Duration,
+    step_count: u32,
+) {
+    let (mut actions, mut next_id) = (Actions::default(), 0);
     let mut jobs = Vec::new();
     for now in (0..step_count).map(|index| step * index) {
         for (connection, id) in std::mem::take(&mut jobs) {
@@ -223,6 +233,22 @@ fn slots_stay_bounded_although_losses_often_empty_a_short_queue() {
     assert!(count_received_bytes(&clients) > 0.9 * 90.0 * 2.5e6, "{}", count_received_bytes(&clients));
     let p90_duration = compute_p90(clients.iter().flat_map(|client| &client.durations));
     assert!(p90_duration < Duration::from_secs(2), "{p90_duration:?}");
+}
+
+#[test]
+fn node_that_lags_shares_a_full_uplink_among_few_responses_although_echoes_pass_its_queue() {
+    for uplink_bytes_per_s in [1e6, 10e6] {
+        let mut server = ServeQueue::new(MAX_UNSENT_BYTES);
+        server.set_chain(100, 1, Load::Serving);
+        server.set_first_missing_height(96);
+        // Slots grow this far while clients are few or slow.
+        server.slots.record_delivery(MAX_UNSENT_BYTES);
+        let mut clients = Vec::from_iter((0..100).map(|_| create_client(1, 1e12)));
+        run_queue(server, uplink_bytes_per_s, &mut clients, Duration::from_millis(10), 4000);
+        assert!(count_received_bytes(&clients) > 0.9 * 40.0 * uplink_bytes_per_s, "{uplink_bytes_per_s}");
+        let p90_duration = compute_p90(clients.iter().flat_map(|client| &client.durations));
+        assert!(p90_duration < Duration::from_secs(3), "{p90_duration:?} at {uplink_bytes_per_s}");
+    }
 }
 
 #[test]

@@ -26,6 +26,7 @@ impl Protocol {
             node.local.get_epoch_count(),
             self.load.get_load(),
         );
+        self.serving.set_first_missing_height(node.local.get_first_missing_height());
         self.serving.set_first_fed_height(self.bodies.get_first_fed_height());
         self.serving.set_first_unsupplied_height(self.bodies.supplied_end_height);
         self.headers.poll(node, peering, fetcher, actions);
