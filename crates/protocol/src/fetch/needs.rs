@@ -16,7 +16,7 @@ use super::pending::{PendingRequest, Priority, Requester};
 use super::requests::Requests;
 use crate::wire::event::Actions;
 use crate::wire::ids::{ConnectionId, RequestId};
-use crate::wire::message::{Load, Request};
+use crate::wire::message::Request;
 
 /// A rebuild replaces a late droplet by one that takes at most this fraction of its remaining time.
 pub(crate) const HEDGE_TIME_FRACTION: f64 = 0.7;
@@ -47,14 +47,12 @@ pub(crate) struct Need {
     pub(crate) byte_count: u64,
     /// The deadline: the response is due when its sources together could have sent this many bytes.
     pub(crate) due_bytes: u64,
-    /// See [`Requests::is_source_free`].
-    pub(crate) queue_depth: usize,
 }
 
 impl Need {
     /// A need that is due at once.
     pub(crate) fn new(requester: Requester, priority: Priority, request: Request, byte_count: u64) -> Self {
-        Self { requester, priority, request, byte_count, due_bytes: 0, queue_depth: 1 }
+        Self { requester, priority, request, byte_count, due_bytes: 0 }
     }
 }
 
@@ -76,19 +74,15 @@ impl Requests {
     }
 
     /// Whether `peer` would soon have no work for `requester`. Data that many peers hold is assigned no earlier.
-    ///
-    /// A `Serving` peer takes up to `queue_depth` requests, since each waits for other clients and not for the one before it.
     pub(crate) fn is_source_free(
         &self,
         now: Duration,
         requester: Requester,
         (connection, peer): (ConnectionId, &Peer),
-        queue_depth: usize,
     ) -> bool {
-        let max_count = if peer.announcement.load == Load::Serving { queue_depth } else { 1 };
         peer.can_take_request(now)
             && (peer.get_backlog_s(now) <= MAX_BACKLOG_S
-                || self.iter_source_claims(requester, connection..=connection).nth(max_count - 1).is_none())
+                || self.iter_source_claims(requester, connection..=connection).next().is_none())
     }
 }
 
@@ -269,7 +263,7 @@ impl Engine<'_> {
             .filter(|&(connection, peer, finish_s)| {
                 finish_s < max_finish_s
                     && (earliest_s.is_infinite() || !self.peers.is_last_resort(peer))
-                    && self.requests.is_source_free(now, need.requester, (connection, peer), need.queue_depth)
+                    && self.requests.is_source_free(now, need.requester, (connection, peer))
             })
             .map(|(connection, peer, finish_s)| {
                 let finish_us = 1e6 * finish_s * self.rng.random_range(1.0..MAX_NOISE_FACTOR);

@@ -177,7 +177,7 @@ impl Requests {
         now: Duration,
         peers: &mut Peers,
         connection: ConnectionId,
-        Need { requester, priority, request, byte_count, due_bytes, .. }: Need,
+        Need { requester, priority, request, byte_count, due_bytes }: Need,
         is_hedged: bool,
         actions: &mut Actions,
     ) -> RequestId {

@@ -13,7 +13,6 @@ use super::partial_bodies::PartialBodies;
 use super::scarce_bodies::{Holders, ScarcePart, is_contended};
 use crate::fetch::{Need, Peer, Priority, Requester};
 use crate::state::fetcher::Fetcher;
-use crate::state::local::LocalChain;
 use crate::state::node::NodeState;
 use crate::wire::event::Actions;
 use crate::wire::ids::{ConnectionId, RequestId};
@@ -31,10 +30,6 @@ const MIN_HEDGED_AGE_BLOCK_COUNT: u64 = 3;
 /// Its last pieces are hedged if they take this many typical latencies.
 const MAX_HEDGED_PIECE_COUNT: u32 = 4;
 const HEDGED_LATENCY_COUNT: f64 = 2.0;
-/// A follower with more headers than this past its gapless bodies queues several requests at each loaded source.
-const MAX_UNQUEUED_LAG_BLOCK_COUNT: u64 = 5;
-/// A piece takes about 2 s from a full uplink, so one request at each of a few sources does not keep up with the chain.
-const MAX_QUEUE_DEPTH: u64 = 4;
 /// A joiner needs none of this many newest bodies to become ready. They are half of the lag that readiness allows.
 const OPTIONAL_BLOCK_COUNT: u64 = 7;
 
@@ -101,7 +96,6 @@ impl BodyFetcher {
         let budget = BodyBudget::new(node, fetcher, &self.partial_bodies, max_bytes, self.peak_body_bytes);
         self.peak_body_bytes = budget.peak_bytes;
         let mut assignment = Assignment {
-            queue_depth: compute_queue_depth(&node.local, load),
             budget,
             node,
             fetcher,
@@ -142,7 +136,6 @@ struct Assignment<'a> {
     priority: Priority,
     /// See [`BodyFetcher::is_rebuilding`].
     is_rebuilding: bool,
-    queue_depth: usize,
 }
 
 impl Assignment<'_> {
@@ -198,7 +191,7 @@ impl Assignment<'_> {
             {
                 let height = run.start;
                 (gap.start, run_count) = (run.end, run_count + 1);
-                if !fetcher.requests.is_source_free(node.get_time(), Requester::Bodies, (source, peer), 1)
+                if !fetcher.requests.is_source_free(node.get_time(), Requester::Bodies, (source, peer))
                     || self.probe_height == Some(height)
                     || !is_contended(node, fetcher, height)
                 {
@@ -276,14 +269,8 @@ impl Assignment<'_> {
                 find_offer(peer, &heights).map(|offer| offer.start),
                 peer.piece_offers.find_height(&heights),
             ];
-            let is_free = |_: &u64| {
-                requests.is_source_free(
-                    now.monotonic,
-                    Requester::Bodies,
-                    (connection, peer),
-                    self.queue_depth,
-                )
-            };
+            let is_free =
+                |_: &u64| requests.is_source_free(now.monotonic, Requester::Bodies, (connection, peer));
             end = offers.into_iter().flatten().min().filter(is_free).unwrap_or(end);
             if end == gap.start {
                 break;
@@ -298,11 +285,7 @@ impl Assignment<'_> {
         let create_need = |heights: &Range<u64>| {
             let byte_count = lengths[..(heights.end - height) as usize].iter().sum();
             let request = Request::Bodies { heights: heights.clone() };
-            Need {
-                due_bytes,
-                queue_depth: self.queue_depth,
-                ..Need::new(Requester::Bodies, self.priority, request, byte_count)
-            }
+            Need { due_bytes, ..Need::new(Requester::Bodies, self.priority, request, byte_count) }
         };
         let sources =
             self.iter_sources(height).filter(|(_, peer)| peer.announcement.raw_heights.contains(&height));
@@ -382,7 +365,6 @@ impl Assignment<'_> {
             let request = Request::BodyPiece { height, index };
             let need = Need {
                 due_bytes,
-                queue_depth: self.queue_depth,
                 ..Need::new(Requester::Bodies, self.priority, request, range.end - range.start)
             };
             let (holders, others): (Vec<_>, Vec<_>) =
@@ -402,16 +384,6 @@ impl Assignment<'_> {
             }
         }
         missing_pieces & common_pieces == 0
-    }
-}
-
-/// The requests that a follower keeps at each loaded source. A deeper queue delays the spread of the newest pieces.
-fn compute_queue_depth(local: &LocalChain, load: Load) -> usize {
-    let lag = local.get_next_height().saturating_sub(local.get_first_missing_height());
-    if load == Load::Syncing {
-        1
-    } else {
-        (1 + lag.saturating_sub(MAX_UNQUEUED_LAG_BLOCK_COUNT)).min(MAX_QUEUE_DEPTH) as usize
     }
 }
 

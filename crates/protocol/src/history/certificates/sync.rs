@@ -394,7 +394,7 @@ impl CertificateSync {
                 }
                 let peer = fetcher.peers.get(connection).expect("drawn peers are connected");
                 let subnet = Some(peer.info.subnet);
-                if !fetcher.requests.is_source_free(now, Requester::Certificates, (connection, peer), 1)
+                if !fetcher.requests.is_source_free(now, Requester::Certificates, (connection, peer))
                     || active_requests
                         .clone()
                         .any(|other| other.subnet == subnet && other.connection != connection)

@@ -6,7 +6,7 @@ use std::time::Duration;
 use cistern_protocol::*;
 
 use super::harness::*;
-use super::needs::{BODY_BYTES, Store, announce_chain, create_tip};
+use super::needs::{Store, announce_chain, create_tip};
 use crate::common::*;
 
 /// The first peers claim `Idle` and offer no body.
@@ -84,39 +84,4 @@ fn lag_among_idle_peers_adds_no_subscription() {
     let mut follower = Follower::new(Load::Idle);
     follower.append_blocks(6, false);
     assert_eq!(follower.subscriptions.len(), 12);
-}
-
-#[test]
-fn lagging_follower_keeps_several_requests_only_at_a_loaded_source() {
-    for (load, lag, expected_count) in [(Load::Serving, 5, 1), (Load::Serving, 8, 4), (Load::Idle, 8, 1)] {
-        let stored = StoredState { tip: create_tip(9 + lag), ..StoredState::default() };
-        let mut network = Network::new(create_config(), stored);
-        let mut store = Store { next_height: 10 + lag, ..Store::default() };
-        let announce_bodies = |end_height| Announcement { load, ..announce_chain(9 + lag, 0..end_height) };
-        let source = network.connect_peer(false, announce_bodies(10));
-        let mut run_for = |network: &mut Network, duration_s, is_answering| {
-            let (mut request_count, mut free_at) = (0, network.elapsed);
-            network.run_for(duration_s, |network, action| match action {
-                Action::Request { connection, id, request: Request::Bodies { .. }, .. } => {
-                    request_count += 1;
-                    if is_answering {
-                        let message = Message::Data { id, payload: vec![0; BODY_BYTES as usize].into() };
-                        free_at = free_at.max(network.elapsed + HONEST_ROUND_TRIP);
-                        let progress = Event::DataProgress { connection, id, received_bytes: 1000 };
-                        network.schedule_event(free_at - network.elapsed, progress);
-                        free_at += Duration::from_millis(800);
-                        network.schedule_event(
-                            free_at - network.elapsed,
-                            Event::Received { connection, message },
-                        );
-                    }
-                }
-                action => store.handle_action(network, action),
-            });
-            request_count
-        };
-        run_for(&mut network, 12.0, true);
-        network.send_control(Duration::ZERO, source, Control::Announce(Box::new(announce_bodies(10 + lag))));
-        assert_eq!(run_for(&mut network, 0.2, false), expected_count, "{load:?}, {lag}");
-    }
 }
