@@ -43,7 +43,7 @@ whole run of 150 s from 14 to 37 blocks to 11 to 25. After an outage of 100 s, 7
 - **The order of requests is the whole cause.** With random order the source still had 10 to 50 responses under way, each taking 5 to 20 s, so no
   recipient could offer anything before the duplicates had started. Two causes were in the server. A batch of exactly 256 KiB counted as a
   body of unknown size, and took no slot. And many connections overflow a short buffer: their losses empty it so often that echoes find
-  the uplink idle, so the slots grew from 0.3 to 5.6 MB, which added connections. That feedback remains, and a stampede may suffer from it too.
+  the uplink idle, so the slots grew from 0.3 to 5.6 MB, which added connections. That feedback was [bounded later](full-uplinks.md#slots).
 - **The server should prefer the bodies with the fewest copies.** It was rejected by argument: liars that take the first copies of everything would
   then go before all honest clients. `Busy` for a duplicate was too: a client's backoff doubles with each one, up to 25 s.
 

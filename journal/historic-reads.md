@@ -119,7 +119,7 @@ A node holds 1.2% of sealed history, so it fetches what a consumer asks for from
    its other neighbors are, so a false one bans only its sender.
 4. After a lie, a refusal or a late response, it plans again. A read that is late prefers proven peers to fewer bytes.
    While a third of its peers are loaded and its own link is not, it does so from the start, and keeps a second plan requested,
-   within 64 requests.
+   and [one more for each 2 s](full-uplinks.md#reads) up to six, within 64 requests.
    Until a request times out, it is replaced only while that leaves at most 32 requests, or twice as many as waiting needs.
    A plan omits a holder whose last dial failed, or whose dial has taken 2 s and four typical latencies.
 5. If peeling cannot reach the block, even with droplets of up to 64 neighbors instead of 16, or verifies nothing for 30 s plus the timeout of a droplet, it rebuilds the epoch. If
@@ -190,6 +190,8 @@ That design was then tried, as the switches `rwin` and `rtier=2` of `experiments
 
 The window looked like the cause in a trace, and was not. The tier gains a fifth, and still misses both targets by far. It is not kept: any liar that claims a
 slice and queues only four requests could take a third of history's share at every holder, where it now has that of one joiner.
+
+[A later tier](full-uplinks.md#reads) bounds that by a debt for each address group.
 
 ### Reads without a plan
 

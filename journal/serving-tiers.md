@@ -73,25 +73,28 @@ TCP controls congestion. The node only decides which responses start, so that th
 
 A client group's first copy of the newest 20 headers, and of their whole bodies under 16 KiB or over 256 KiB, starts whenever the sockets accept it. Clients whose last
 response took over 1 s wait only for each other. Every other response needs an upload slot, and those up to 16 KiB have slots of
-their own. While the slots are full, four tiers divide them, and each also gets what the others leave:
+their own. While the slots are full, five tiers divide them, and each also gets what the others leave:
 
 | Tier | Holds | Share |
 | --- | --- | --- |
-| Suppliers | First copies of other new bodies and of pieces, up to 32 times the verified bytes that the client has sent on its connection | 64 |
-| History | Droplets, old bodies, metadata and repeated requests | 32 |
-| Relay | The same for other clients | 32 |
-| Spare | Bodies and droplets for a further key at an address, until it has supplied data or its connection is 30 s old. Also those beyond four queued requests, if the client is not syncing and announces that it stores that epoch or body; beyond twelve, [the first four too](thin-uplinks.md). | 1 |
+| Suppliers | First copies of other new bodies and of pieces, up to 32 times the verified bytes that the client has sent on its connection | 256 |
+| Relay | The same for other clients that are not syncing | 32 |
+| Reads | Droplets and old bodies that the client announces that it stores: four for each client group, and then one in 10 s | 16 |
+| History | Other droplets and bodies, metadata and repeated requests | 32 |
+| Spare | Bodies and droplets for a further key at an address, or an address that has lied or timed out, until it has supplied data or its connection is 30 s old. Also those beyond four queued requests, if the client is not syncing and announces that it stores that epoch or body; beyond twelve, [the first four too](thin-uplinks.md). | 1 |
 
-One response of the first or third tier may exceed the slots, so new blocks always have one TCP connection's share. The last tier
-gets more than its share only while the uplink is mostly idle, or serves no other.
+One response of the first two tiers may exceed the slots, so new blocks always have one TCP connection's share. Reads may, up to a third of the
+responses. The last tier gets more than its share only while the uplink is mostly idle, or serves no other and has served no joiner for 2 s ([measurements](full-uplinks.md)).
 
 - **Shares.** A client group is a public subnet, or one private address. In a tier, it has one share for droplets and bodies, and one for
   all other requests. Beside another subnet, the addresses of a private subnet divide one such pair of shares.
   A share that was idle has up to 1 MiB of credit, so reads and audits go first. No request starves.
-- **Weights.** The weight of a droplet or a body is the square root of the length of history over its age, up to 8, once for each group. Returning
+- **Weights.** The weight of a droplet or a body is the square root of the length of history over its age, up to 8, once for each group. A body has at most that of the newest droplets. Returning
   nodes thus get a larger share, and nothing that a client claims or repeats raises it.
 - **Slots** grow while the uplink is idle and a request waits, and shrink with the square of its queueing delay. A response
-  holds its slot until its client echoes it, or until it has taken four times as long as the fastest recent ones.
+  holds its slot until its client echoes it, or until it has taken four times as long as the fastest recent ones. Beyond eight responses, slots hold about
+  1 s of a full uplink.
+- **While the node lags** by 4 to 8 blocks or more, each response has 128 to 256 KiB/s of the uplink's rate, and at least four run.
 - **With many clients,** one echo also ends the earlier small responses, and reflectors get fewer ([stampede-cpu](stampede-cpu.md#fewer-echoes)).
 - **The delay** is the second least one-way delay of echoes to five peers, outbound ones first. A delay that lasts 30 s,
   such as a longer route's, is ignored. Where echoes pass the queue, as with `--upload-limit`, longer responses shrink the slots.
