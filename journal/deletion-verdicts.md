@@ -39,5 +39,4 @@ must rest on no manifest key. [Drains](drain.md) have their own entry. The answe
 
 Both lower `min_saved_slices` to 110, about the least with which a bundle can be saved, since 200 honest dialable nodes would take a network of 1,200.
 
-**`prunes_end_among_liars` misses its 240 s on the code of 579949a1,** and is expected to fail. On 32 moderately loaded cores, 137 of 140 nodes had then pruned both epochs, and 131 their
-certificates; `verify --archive` exited 0. On overloaded cores, at 95139cfc, all had pruned the epochs and 61 the certificates. Whether the others only need longer was not measured, and the cause was not traced.
+`prunes_end_among_liars` missed its 240 s on the code of 579949a1, because [proofs forgot holders that had answered](bugs/prunes_end_among_liars.md).

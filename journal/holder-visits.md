@@ -113,6 +113,6 @@ The expiry let liars pass after 10 minutes, and [another rule](witnesses.md#witn
 | --- | --- | --- |
 | The certificates of over 64 intervals, after a join or an import | 400 | A tour serves 8 intervals, so 55,000 would take 1.8 million dials. |
 | `verify --archive` | 400 | The same |
-| The first proof of shards, and those after a failed one | 400 | See above. |
+| The first proof of shards, and those after a failed one | 400 | See above. Under a lower limit, these three [use the tour](bugs/connection_limit_keeps_certificates_raw.md). |
 | The rebuild of a missed or damaged epoch | 400 | A peel needs about 125 slices at one time. |
 | A drain without named successors | 128 | Only connected successors count, by design. |

@@ -46,7 +46,8 @@ and the [fix of the cap](bugs/stampede_stores_decoded_epoch.md). The limit is 44
 | Median `download_ratio` of the four groups | 1.30 to 1.64 | 1.14 to 1.26 |
 | Droplets that a storing node downloads, MB | 10 to 12 | 0.1 |
 
-The deferral of audits was not timed by itself.
+The deferral of audits was not timed by itself. On 500 machines at 0a1b9987, no holder had proven the new epoch when the last joiner was ready. Those machines share two or three subnets,
+and a subnet is loaded if any of its peers is, so a network of distinct subnets defers less readily than that run did.
 
 ## Cost
 

@@ -52,7 +52,7 @@ However a node got its slice, it fetches the unproven epochs that peers offer ra
 | Most holders that it [drew](drawn-peers.md) keep the epoch raw | All. A joiner is not ready until it has them, or no body has arrived for 120 s. |
 | Discovery has finished, and all known peers are too few to save it | All. A total eclipse looks the same, and is pruned when it ends. |
 | An audit met too few claims, or three in a row verified too few | All. |
-| None of these, but most connected subnets offer it | Up to 8: half at random, and half the rarest. |
+| None of these, but most connected peers offer it | Up to 8: half at random, and half the rarest. |
 
 It also fetches every offered epoch that it once found saved, if discovery has finished and all known peers have too few slices to rebuild
 it: under 86. That spreads [restored history](../docs/http-api.md#submitting-blocks). A partition beside a raw holder looks the same, and is pruned when it ends.

@@ -12,3 +12,4 @@
 | A tour asks each holder once, and the retries of dead addresses extended its challenge to 10 minutes. [Proofs of shards](dead_addresses_prolong_shard_proof.md) had had the same bug. | Retries extend no challenge. The next one keeps the deliveries. | `dead_addresses_do_not_delay_the_next_visit_to_holders_whose_droplets_were_late`: 237 s before, and under 80 now |
 
 - **Cost:** a node that has opened standing connections keeps them until its last interval is proven. A challenge expires 30 s after its last new address, so a holder whose first dial failed may have to wait for the next.
+- **Result:** the script passed in its one run, in 287 s on three loaded cores, where it had failed before. With only the first two fixes, 46 of 140 nodes had pruned all certificates in time, against 12.
