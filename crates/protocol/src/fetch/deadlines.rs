@@ -3,6 +3,7 @@
 //! A liar can refuse, drip, reconnect and so restart every estimate of a request. The deadline therefore belongs to
 //! the need, and only a verified response ends it. Past it, sources are drawn by address group and not by speed.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use cistern_code::statement::PageId;
@@ -91,7 +92,8 @@ impl NeedRecord {
 
     /// Draws one of the groups of `sources` that had the fewest requests, and then one of its peers.
     ///
-    /// Every second draw is among the outbound peers, if there are any, since others can add groups without limit.
+    /// Every second draw is among the outbound peers, if there are any, since others can add groups without limit. The
+    /// draws between those prefer the group that has supplied the most, so that chance alone cannot pick drippers in a row.
     pub(super) fn draw_source<'a>(
         &mut self,
         now_s: f64,
@@ -99,15 +101,19 @@ impl NeedRecord {
         rng: &mut impl Rng,
     ) -> Option<ConnectionId> {
         let prefers_outbound = self.draw_count.is_multiple_of(2);
-        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        let mut groups = BTreeMap::<_, (u64, Vec<_>)>::new();
         for (connection, peer) in sources {
             let is_deferred = prefers_outbound && !peer.info.is_outbound;
-            groups.entry((is_deferred, peer.group)).or_default().push(connection);
+            let (supplied_bytes, connections) = groups.entry((is_deferred, peer.group)).or_default();
+            *supplied_bytes += if prefers_outbound { 0 } else { peer.supplied_bytes };
+            connections.push(connection);
         }
-        let (_, connections) = groups.into_iter().min_by_key(|&((is_deferred, group), _)| {
-            let requests = self.request_counts.iter().find(|(other, _)| *other == group);
-            (is_deferred, requests.map_or(0, |&(_, request_count)| request_count), rng.random::<u32>())
-        })?;
+        let (_, (_, connections)) =
+            groups.into_iter().min_by_key(|&((is_deferred, group), (supplied_bytes, _))| {
+                let requests = self.request_counts.iter().find(|(other, _)| *other == group);
+                let request_count = requests.map_or(0, |&(_, request_count)| request_count);
+                (is_deferred, request_count, Reverse(supplied_bytes), rng.random::<u32>())
+            })?;
         (self.started_at_s, self.draw_count) = (now_s, self.draw_count + 1);
         connections.choose(rng).copied()
     }
