@@ -146,7 +146,8 @@ def print_uplinks(run: Run) -> None:
     for names in (*([name] for name in HOLDER_GROUPS), JOINER_GROUPS[:2], JOINER_GROUPS[2:], run.groups):
         nodes = run.list_nodes(names)
         rate = sum(node["uplink_mbit"] for node in nodes) * BYTES_PER_S_PER_MBIT
-        for start_s, end_s in ((80, SEAL_S), (SEAL_S, 380), (380, run.p90_s)):
+        middle_s = min(380, round((SEAL_S + run.p90_s) / 20) * 10 + 20)
+        for start_s, end_s in ((80, SEAL_S), (SEAL_S, middle_s), (middle_s, run.p90_s)):
             dialed, holder, joiner, liar, total = (
                 sum(compute_increase(node, column, start_s, end_s) for node in nodes) / rate / (end_s - start_s)
                 for column in (*(f"to_{peer}_bytes" for peer in PEER_CLASSES), "uploaded_bytes")
