@@ -7,3 +7,109 @@ they have little idle uplink, cannot save the new epoch, and missed a bug that o
 and what then limits the p99? As before, the scenario's 500 machines are the smallest set that answers it.
 
 The first run, of 0a1b9987, showed two regressions that no scaled copy had shown. A second run asks whether their fixes hold at that size, and what they cost the joiners.
+
+## Result
+
+One run each, with the first table's machines and faults. The two new runs used 350 and 359 core-hours.
+
+| | fbac5cc6 | 0a1b9987 | 161e22b3 | Target |
+| --- | --- | --- | --- | --- |
+| Limit, s | 185 | 192 | 192 | |
+| Worst group's p99, s | 539 | 327 | **309** | 300 |
+| p99 of all; last, s | 528; 549 | 306; 344 | 301; 310 | |
+| Dialable; undialable returning nodes, p50, s | 215; 432 | 272; 278 | 261; 282 | |
+| Worst group's median `download_ratio` | 1.25 | 1.40 | **1.13** | 1.1 |
+| Holders that lost readiness | 11 | 2,411 | **60** | 0 |
+| Joiners over the cap | 114 | 1,743 | **0** | 0 |
+
+Three of the four targets are missed, and readiness is worse than at fbac5cc6. Against the first run's limit, 309 s is 1.67 times. The limit is counted as [before](stampede-time.md#the-run); why the report
+now gives 192 s was not traced. Dialable joiners are 20% slower than before, since they no longer get most of the holders.
+
+The run of 0a1b9987 is why a scaled copy is not enough. Idle uplinks had carried the new blocks, so filling them [starved every follower](bugs/hidden_queue_starves_followers.md), which
+[subscribed to liars](bugs/idle_claims_take_subscriptions.md) that claimed to be idle. And [one raw copy in each subnet](bugs/one_raw_copy_spreads_saved_epoch.md) made nearly all joiners store a saved epoch.
+The expectation was that serving followers first would cost the joiners 15 s. It cost none: they had spent their last 30 s waiting for the same late blocks.
+
+## Each change's own gain
+
+Each is from the simulator, on a different scaled copy and mostly from one run, so they neither add up nor predict the machines. Under 4% is noise.
+
+| Change | Slowest joiner, s | Other effect |
+| --- | --- | --- |
+| [No second download at the seal](seal-during-join.md) | 119 to 79 | `download_ratio` 1.51 to 1.15 |
+| [Deferred proofs](proof-deferral.md) | 112 to 83 | Holders' proofs take 0.1 MB instead of 10 |
+| [Tiers of service](full-uplinks.md) | 125 to 111 | Liars' share 10 to 7% |
+| [Bodies leave loaded holders to droplets](joiner-bodies.md) | 99 to 89 | |
+| [Tied last requests](tied-requests.md) | 60 to 53 | |
+| [Matching of holders and joiners](stampede-matching.md) | 123 to 120: noise | No copy has idle holders. On the machines their idle share before the seal fell from 15 to 4%. |
+| [Dialability from a simultaneous open](bugs/early_open_proves_dialability.md) | Not modeled | It needs a router that forwards an unsolicited SYN, as the test network's do. So part of the machines' gain will not show behind stricter routers. |
+
+No cheap copy kept the quarter's gap. The simulator costs 5 to 20 ms for each node and second, with a flat profile. Copies with slower links were dominated by control traffic and ran no faster. Those with
+256 symbols and time compressed four times take 5 to 11 core-minutes, and have a gap of 1.3 between undialable and dialable joiners instead of 1.8.
+
+## Phases
+
+At 161e22b3, in seconds from a joiner's start: p50, p90, last. The tail from the p90 is 18 s, against 84.
+
+| Phase | newcomer | returning | undialable-newcomer | undialable-returning | All |
+| --- | --- | --- | --- | --- | --- |
+| Headers | 1, 2, 4 | 1, 2, 4 | 2, 3, 6 | 1, 2, 4 | 1, 3, 6 |
+| 100 peers | 3, 5, 8 | 4, 8, 18 | 5, 13, 20 | 6, 16, 20 | 5, 14, 20 |
+| Epoch 0 delivered | 88, 175, 310 | 1, 1, 2 | 200, 243, 298 | 1, 1, 3 | 1, 197, 310 |
+| Epoch 1 delivered | 269, 290, 310 | 260, 284, 303 | 278, 289, 298 | 281, 291, 310 | 277, 290, 310 |
+| Epoch 2 delivered, or ready | 270, 292, 310 | 261, 285, 307 | 278, 291, 302 | 281, 293, 310 | 277, 292, 310 |
+| Ready | 270, 292, 310 | 261, 285, 307 | 278, 291, 303 | 282, 293, 310 | 277, 292, 310 |
+
+## Computing, sending, disk and waiting
+
+Shares of a node's time up to 357 s of the run, when 90% were ready. The rows are defined as in the first table.
+
+|  | newcomer | returning | undialable-newcomer | undialable-returning | honest | undialable-honest |
+| --- | --- | --- | --- | --- | --- | --- |
+| Computing, of one core | 15.5% | 10.4% | 8.1% | 6.5% | 6.8% | 3.8% |
+| Threads in the run queue | 32.6% | 22.1% | 19.7% | 16.7% | 10.7% | 8.9% |
+| Sending, of the uplink | 92.7% | 94.7% | 94.8% | 95.8% | 98.9% | 94.5% |
+| Receiving, of the downlink | 14.9% | 9.4% | 13.2% | 8.4% | 3.6% | 3.3% |
+| Any task of the machine on disk | 0.5% | 0.5% | 0.5% | 0.5% | 0.5% | 0.5% |
+| At the tip, and not ready | 0.0% | 0.1% | 0.0% | 0.0% |  |  |
+| Lacking headers | 0.5% | 0.5% | 0.6% | 0.5% |  |  |
+| Lacking only newer blocks | 0.4% | 0.5% | 0.5% | 0.5% |  |  |
+| Lacking sealed epochs | 99.1% | 98.9% | 98.8% | 99.0% |  |  |
+
+A joiner's own work is 15 to 31% of its time. For the rest it waits for peers' uplinks, while its own is full.
+
+| Uplinks | MB/s | Run, s | To joiners | To holders | To liars | Unattributed | Idle |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| honest | 901 | 80 to 200 | 68% | 23% | 4% | 3% | 1% |
+| honest | 901 | 200 to 300 | 64% | 27% | 5% | 3% | 2% |
+| honest | 901 | 300 to 357 | 57% | 32% | 8% | 3% | 1% |
+| undialable-honest | 2631 | 80 to 200 | 63% | 26% | 6% | 0% | 4% |
+| undialable-honest | 2631 | 200 to 300 | 59% | 25% | 6% | 0% | 9% |
+| undialable-honest | 2631 | 300 to 357 | 43% | 24% | 15% | 3% | 16% |
+| newcomer, returning | 625 | 80 to 200 | 84% | 2% | 4% | 9% | 2% |
+| newcomer, returning | 625 | 200 to 300 | 76% | 5% | 9% | 5% | 5% |
+| newcomer, returning | 625 | 300 to 357 | 65% | 13% | 12% | 5% | 5% |
+| undialable-newcomer, undialable-returning | 1875 | 80 to 200 | 96% | 1% | 1% | 0% | 1% |
+| undialable-newcomer, undialable-returning | 1875 | 200 to 300 | 90% | 4% | 3% | 1% | 3% |
+| undialable-newcomer, undialable-returning | 1875 | 300 to 357 | 78% | 6% | 8% | 3% | 6% |
+| All | 6033 | 80 to 200 | 76% | 15% | 4% | 2% | 2% |
+| All | 6033 | 200 to 300 | 71% | 17% | 5% | 1% | 5% |
+| All | 6033 | 300 to 357 | 58% | 18% | 11% | 3% | 10% |
+
+## Why the last ones were last
+
+They waited for others. The first tenth start within the first second, and keep 23 to 53 introduced holders against 8 to 12. The last tenth end 13 to 30 s after the median, with the same number of bytes
+and nearly the same peers, on machines with 0.7 idle cores against 0.9.
+
+## What stands in the way
+
+- **The uplinks are full.** Until 300 s of the run, 2 to 5% is idle, 4 to 5% goes to liars, and 15 to 17% is the holders' new blocks, which the limit lets liars carry. With honest uplinks carrying those, the
+  first table counted 215 s. The rest is the liars' 110 GB, duplicates and control traffic (3 to 13% of a download), and 10% idle in the last minute. In a scaled copy, an oracle that starved every liar gained 8%.
+- **60 undialable holders lose readiness,** for 10 s at the median and 110 s at most, on 53 machines. Their uplinks and round trips are ordinary. They have 9 introduced holders against 11, of which 6 send against 8, and
+  verify 0.33 MB/s of the chain's 0.40. A lagging follower ranks its sources, but seeks no further introduced holder. That is untried.
+- **Dialable newcomers download 1.13 times history,** and some newcomers up to 1.8 times. The latter was not traced.
+
+Not measured: the proofs of epoch 2, which wait until the load ends, and so began only as the run was stopped. Commit 61d4dc5d, after the run, removed a deeper queue of piece requests that 161e22b3 had.
+
+## Data
+
+`scenarios/scale/reports/` has `home-stampede.json` and `home-stampede-samples.json.xz` of 161e22b3, and `home-stampede-0a1b9987-samples.json.xz`. `experiments/tabulate_stampede.py` prints these tables and further ones.

@@ -8,6 +8,8 @@ spend the time, which resource is full meanwhile, who gets the holders' uplinks,
 One machine cannot answer it: 6,000 processes need over 1 TB of memory, and the simulator has no CPU, disk or TCP. The smallest set is the scenario's 500 machines,
 with 3 cores each, since 2 were full.
 
+[The second table](stampede-time-2.md) shows the same run after the changes.
+
 ## The run
 
 One run of commit fbac5cc6, on 500 virtual machines of 3 cores, with BBR and tunnels at an MTU of 60,000. Processors differ by up to a factor of 2. Joiners start at 60 to 70 s of the run.
@@ -169,12 +171,12 @@ depend on the full dialable ones, and receive less than the ledger's 0.40 MB/s. 
 
 ## Data
 
-`scenarios/scale/reports/home-stampede.json` is the merged report. `home-stampede-samples.json.xz` beside it has each node's counters at 5 to 60 s, the logs of the 125 nodes with a violation and of
+`scenarios/scale/reports/home-stampede-fbac5cc6.json` is the merged report. `home-stampede-fbac5cc6-samples.json.xz` beside it has each node's counters at 5 to 60 s, the logs of the 125 nodes with a violation and of
 each group's last 10 joiners, and each group's counts of log lines, closed connections and responses. `load_archive` in `experiments/combine_samples.py` reads it. Some figures in the text
 were counted separately, from the samples before their reduction. This prints the tables:
 
 ```sh
-python3 experiments/tabulate_stampede.py scenarios/scale/reports/home-stampede-samples.json.xz
+python3 experiments/tabulate_stampede.py scenarios/scale/reports/home-stampede-fbac5cc6-samples.json.xz
 ```
 
 To repeat the run, start `experiments/sample_host.py record` with `nice -n -15` beside [each runner](../docs/scale.md). Once all joiners are ready, end both with `SIGTERM`, and run `pack`, which
