@@ -68,7 +68,8 @@ so a bound on their number cannot always apply. It now applies while the node it
 | 0a1b9987 | 2, 4, 6, and rising | 10.4 |
 | From a lag of 4, one response for each 128 KiB/s of the rate | 2, 4, 4 | 10.3 |
 
-As built, that rate doubles up to a lag of 8, which this run did not have.
+As built, that rate doubles up to a lag of 8, which this run did not have. On the 500 machines, together with more subscriptions, the median lag was then 3 to 4, and 60 undialable holders
+lost readiness for 10 s at the median. Neither change was measured there alone.
 
 ## Reads
 
@@ -86,3 +87,5 @@ The first 30 s of `reads-in-rejoin.toml` (58 reads; 75 with seed 9), after the f
 
 A slow read had spent 20 s on its last symbol, with 2 to 12 of its 64 requests in use. Its second plan repeated the first, since the other routes cost more than the penalty, and since it relied on unverified droplets of unproven
 holders. The slowest reads now use all 64, and need about 300 droplets.
+
+**The target of no failed read is missed.** As built, 1 of the 84 reads of the first 45 s fails and the median takes 11.3 s, against 14 and 17 s before. The whole 300 s did not end within 15 minutes on two cores.
