@@ -9,5 +9,7 @@
 - **Fix:** an epoch that the node retains as unsaved changes to bodies while its decoder has downloaded little, and gets bodies at once while the offered
   droplets are too few. It would be stored raw anyway, so a joiner in a stampede stores no more saved history.
 - **Result:** the median lag is 5 to 8 blocks on eight seeds. [Fetching a former tail raw](../seal-during-join.md) alone passed the test's four seeds, but left 16 and 26 on two of eight others.
-- **Cost:** up to a 16th of an epoch in discarded droplets.
+- **Regression:** at first an epoch could change any number of times. Each new decoder restarted the wait for an unavailable block, so `raw_offer_delays_unavailable.py`
+  failed. An epoch now changes once.
+- **Cost:** up to a 16th of an epoch in discarded droplets. That script reports after 112 s, against 76, in one run each.
 - **Test:** `followers_catch_up_on_a_backlog_of_whole_epochs`, to which the worst of those seeds was added.

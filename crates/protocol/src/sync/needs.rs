@@ -73,6 +73,9 @@ pub(crate) struct Needs {
     pub(crate) checked_epoch: Option<u64>,
     /// Until this time, droplets are preferred as soon as they may suffice.
     raw_slow_until: Duration,
+    /// The epochs whose decoder was closed in favor of raw bodies. That happens once, since each new decoder delays the
+    /// report of an unavailable block, and offers are free.
+    switched_epochs: RangeSet<u64>,
 }
 
 impl Needs {
@@ -167,9 +170,12 @@ impl Needs {
                 && !is_retained(epoch)
                 && !local.lacks_only_new_bodies(epoch)
                 && rebuild.get_stall_time(node.get_time(), epoch).is_none_or(|time| time < LOADED_STALL_TIME);
+            let may_switch = is_retained(epoch)
+                && !rebuild.is_worth_keeping(epoch)
+                && !self.switched_epochs.contains(&epoch);
             let is_raw_preferred = is_raw_trusted
                 && has_disk_space
-                && (!rebuild.has_fetch(epoch) || is_retained(epoch) && !rebuild.is_worth_keeping(epoch))
+                && (!rebuild.has_fetch(epoch) || may_switch)
                 && !is_prunable
                 && !is_raw_too_slow
                 && (is_raw_preferred(node, fetcher, epoch)
@@ -177,6 +183,8 @@ impl Needs {
                 && may_fetch_raw(node, peering, fetcher, epoch, &self.raw_epochs, is_queued);
             if !is_raw_preferred {
                 self.coded_epochs.push(epoch);
+            } else if rebuild.has_fetch(epoch) {
+                self.switched_epochs.insert(epoch..epoch + 1);
             }
             if is_raw_preferred
                 || has_disk_space
