@@ -132,6 +132,7 @@ impl Protocol {
 
     fn count_fetched_bytes(&self) -> u64 {
         self.fetcher.peers.verified_bytes
+            + self.rebuild.eliminated_bytes
             + self.rebuild.count_retained_bytes()
             + self.certificates.fetched_bytes
     }

@@ -48,6 +48,8 @@ pub(crate) struct Rebuild {
     pub(crate) is_peer_limited: bool,
     /// The epochs whose decoders have failed, until the streams take them.
     pub(crate) epoch_failures: Vec<(u64, LocalError)>,
+    /// The bytes of all symbols that combinations of droplets have resolved. No peer is credited with those.
+    pub(crate) eliminated_bytes: u64,
     fetches: BTreeMap<u64, EpochFetch>,
     /// The epochs whose decoders the executor has yet to close, with the memory of each.
     closing: Vec<(u64, u64)>,
@@ -309,6 +311,10 @@ impl Rebuild {
         }
         let Some(fetch) = self.get_open_fetch(epoch).filter(|fetch| !fetch.is_complete()) else { return };
         let previous_count = fetch.verified_sources.len();
+        let is_eliminated = |event: &&DecodeEvent| {
+            matches!(event, DecodeEvent::Resolved { origin: None, .. }) && !fetch.raw_symbols.is_applying
+        };
+        let eliminated_bytes = fetch.symbol_bytes * events.iter().filter(is_eliminated).count() as u64;
         events.iter().for_each(|event| fetch.apply_event(node, peering, fetcher, event));
         record_rebuild_deliveries(node, fetcher, &fetch.verified_sources[previous_count..]);
         if fetch.is_complete() {
@@ -317,5 +323,6 @@ impl Rebuild {
             record_rebuild(node, peering, fetcher, actions, epoch, &fetch.verified_sources);
             self.failure_delay = Duration::ZERO;
         }
+        self.eliminated_bytes += eliminated_bytes;
     }
 }
