@@ -55,7 +55,17 @@ pub(super) struct Crowd {
     partner_rate: f64,
     /// The symbols by which divisions have fallen behind that rate.
     deficit_count: f64,
+    /// The last division, and the time since it ended.
+    divided: Period,
+    undivided: Period,
     updated_at: Duration,
+}
+
+/// The symbols from all sources in a time.
+#[derive(Clone, Copy, Debug, Default)]
+struct Period {
+    symbol_count: f64,
+    duration_s: f64,
 }
 
 impl Crowd {
@@ -81,6 +91,7 @@ impl Crowd {
     pub(super) fn record_symbol(&mut self, now: Duration, source: ConnectionId, is_shared: bool) {
         self.deficit_count =
             (self.deficit_count - if self.is_divided() { 1.0 } else { REPAYMENT_FRACTION }).max(0.0);
+        self.get_current_period().symbol_count += 1.0;
         if is_shared {
             self.partners.insert(source, now);
         } else if !self.is_divided() {
@@ -88,9 +99,26 @@ impl Crowd {
         }
     }
 
+    fn get_current_period(&mut self) -> &mut Period {
+        if self.is_divided() { &mut self.divided } else { &mut self.undivided }
+    }
+
+    /// Cancels the deficit once the node has been slower since the division than during it. The deficit then stems from
+    /// holders that have slowed down, and not from partners.
+    fn advance_period(&mut self, elapsed_s: f64) {
+        self.get_current_period().duration_s += elapsed_s;
+        let (divided, undivided) = (self.divided, self.undivided);
+        if undivided.duration_s >= AVERAGE_TIME_S
+            && undivided.symbol_count * divided.duration_s < divided.symbol_count * undivided.duration_s
+        {
+            self.deficit_count = 0.0;
+        }
+    }
+
     pub(super) fn update_division(&mut self, node: &NodeState, fetcher: &Fetcher, first: &EpochFetch) {
         let now = node.get_time();
         let elapsed_s = (now - std::mem::replace(&mut self.updated_at, now)).as_secs_f64();
+        self.advance_period(elapsed_s);
         self.partners.retain(|&connection, supplied_at| {
             (now - *supplied_at).as_secs_f64() < PARTNER_TIMEOUT_S
                 && fetcher.peers.get(connection).is_some_and(|peer| !peer.has_slice(first.epoch))
@@ -124,6 +152,7 @@ impl Crowd {
             {
                 return;
             }
+            (self.divided, self.undivided) = Default::default();
         }
         // Rendezvous hashing: a bucket belongs to the joiner whose key draws the highest number for it.
         let mut rngs = Vec::from_iter(partners.map(|peer| Xoshiro256PlusPlus::from_seed(peer.info.key.0)));
@@ -152,5 +181,29 @@ impl EpochFetch {
         let holder_groups = self.offers.iter_claims().filter_map(|(connection, _)| get_group(connection));
         2 * BTreeSet::from_iter(queued.filter_map(|(source, _)| get_group(source.0))).len()
             > BTreeSet::from_iter(holder_groups).len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn deficit_is_cancelled_only_if_the_division_was_faster_than_the_time_after_it() {
+        for (later_symbols_per_s, expected) in [(10, false), (30, true)] {
+            let mut crowd = Crowd { own_buckets: vec![true], ..Crowd::default() };
+            let run_for = |crowd: &mut Crowd, duration_s, symbols_per_s| {
+                for _ in 0..duration_s {
+                    (0..symbols_per_s).for_each(|_| crowd.record_symbol(Duration::ZERO, ConnectionId(1), true));
+                    crowd.advance_period(1.0);
+                }
+            };
+            run_for(&mut crowd, 30, 20);
+            (crowd.own_buckets, crowd.deficit_count) = (Vec::new(), 512.0);
+            run_for(&mut crowd, 7, later_symbols_per_s);
+            assert!(crowd.deficit_count > 0.0);
+            run_for(&mut crowd, 1, later_symbols_per_s);
+            assert_eq!(crowd.deficit_count > 0.0, expected);
+        }
     }
 }
