@@ -47,4 +47,7 @@ The base ran twice, with different random sequences, so differences under 3 s ar
 The last row queues every partner at every joiner, and so makes all latencies long. The answers to lagging joiners move time from the dialable
 joiners to the others: the groups' medians are 41 to 47 s, against 38 to 49 s. A run is too short for the budget to act, since it needs two timeouts.
 
+Other scenarios, one run before and after, with other changes in between: `crowd` 43.0 and 41.0 s, `poison` 20.1 and 19.6 s, `thin-peers` 40.0 and 40.9 s. `home-link` took 36.2 and 37.4 s
+on its seed, and the same 36.1 to 36.6 s on seeds 1 to 3.
+
 `crates/protocol/tests/protocol/stalls/endgame.rs` and `fetch/tests.rs` have a test of each rule.

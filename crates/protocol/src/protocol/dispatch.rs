@@ -386,6 +386,7 @@ impl Protocol {
                 forks::handle_comparison(node, fetcher, actions, source, tip, is_different)
             }
             Outcome::BodyLengthsLoaded { first_height, result } => {
+                result.iter().for_each(|lengths| self.announcer.header_hold.record_body_lengths(lengths));
                 self.bodies.handle_lengths(node, fetcher, first_height, result)
             }
             Outcome::BodiesStored { source, heights, result } => self.bodies.handle_stored(

@@ -11,6 +11,7 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 use rangemap::RangeSet;
 
+use super::header_hold::HeaderHold;
 use super::range_pages::RangePages;
 use crate::fetch::Peer;
 use crate::peers::DRAIN_CAPABILITY;
@@ -93,6 +94,7 @@ pub(crate) struct Announcer {
     queued_version: u64,
     round_at: Option<Duration>,
     paused_until: Duration,
+    pub(crate) header_hold: HeaderHold,
     next_clock_report_at: Duration,
     has_joined: bool,
 }
@@ -170,6 +172,8 @@ impl Announcer {
         {
             self.slice_version = self.version;
         }
+        let block_interval = Duration::from_millis(node.config.block_interval_ms);
+        self.header_hold.record_change(node.get_time(), block_interval, (&self.current, &next));
         self.current = next;
         self.schedule_round(node.get_time());
     }
@@ -484,7 +488,7 @@ impl Announcer {
     }
 
     pub(crate) fn get_next_timeout(&self) -> Option<Duration> {
-        self.round_at.map(|round_at| round_at.max(self.paused_until))
+        self.round_at.map(|round_at| round_at.max(self.paused_until).max(self.header_hold.held_until))
     }
 
     /// Repeats the announcement to the peers that have had none recently, since they need this node's clock.

@@ -6,6 +6,7 @@ mod assignment;
 mod bodies;
 mod body_budget;
 mod body_lengths;
+mod header_hold;
 pub(crate) mod headers;
 mod load;
 pub(crate) mod needs;

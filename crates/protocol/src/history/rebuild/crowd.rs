@@ -194,7 +194,8 @@ mod tests {
             let mut crowd = Crowd { own_buckets: vec![true], ..Crowd::default() };
             let run_for = |crowd: &mut Crowd, duration_s, symbols_per_s| {
                 for _ in 0..duration_s {
-                    (0..symbols_per_s).for_each(|_| crowd.record_symbol(Duration::ZERO, ConnectionId(1), true));
+                    (0..symbols_per_s)
+                        .for_each(|_| crowd.record_symbol(Duration::ZERO, ConnectionId(1), true));
                     crowd.advance_period(1.0);
                 }
             };

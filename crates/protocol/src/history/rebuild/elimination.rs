@@ -68,6 +68,8 @@ pub(super) struct Elimination {
     /// The largest number of holders so far, and when it was reached.
     max_holder_count: (usize, Duration),
     compare_at: Duration,
+    /// Whether the holders sufficed for a peel at the last comparison.
+    can_peel: bool,
     was_reset: bool,
     sequel: Sequel,
 }
@@ -138,7 +140,11 @@ impl EpochFetch {
         times_s.sort_unstable_by(f64::total_cmp);
         let [peel_s, elimination_s] = [PEELED_DROPLETS_PER_SLICE, ELIMINATED_DROPLETS_PER_SLICE]
             .map(|max_count| estimate_supply_time_s(&times_s, max_count, self.symbol_count.into()));
-        let cpu_s = (self.symbol_bytes * u64::from(self.symbol_count)) as f64 / ELIMINATION_BYTES_PER_S;
+        let cpu_s = (self.symbol_bytes * u64::from(self.symbol_count)) as f64 / ELIMINATION_BYTES_PER_S
+            + fetcher.requests.link_state.estimate_starvation_s();
+        // A preference that stems from a lack of holders ends with it.
+        state.is_preferred &=
+            std::mem::replace(&mut state.can_peel, peel_s.is_finite()) || peel_s.is_infinite();
         let is_faster = if peel_s.is_infinite() {
             // Other joiners may supply what the holders lack.
             elimination_s.is_finite() || !self.symbol_offers.is_empty()

@@ -84,7 +84,10 @@ impl Rebuild {
                 let due_s = fetcher.requests.estimate_transfer_time_s(missing_bytes);
                 let slack_s = fetcher.requests.estimate_transfer_time_s(later_bytes);
                 let attainable_s = fetcher.requests.estimate_attainable_time_s(missing_bytes);
-                let late_s = LATE_DEADLINE_FACTOR * attainable_s + LATE_SLACK_FRACTION * slack_s + hedge_s;
+                let late_s = LATE_DEADLINE_FACTOR * attainable_s
+                    + LATE_SLACK_FRACTION * slack_s
+                    + hedge_s
+                    + fetcher.requests.link_state.estimate_starvation_s();
                 let late_s =
                     (late_s + max_loaded_s.min(LOADED_DEADLINE_FACTOR * attainable_s) + LAG_MARGIN_S)
                         .max(fetch.estimate_replaced_time_s(fetcher) / MAX_REPLACED_LINK_SHARE);
@@ -99,6 +102,8 @@ impl Rebuild {
                 );
                 fetch.is_idle = fetch.has_capacity(node, fetcher)
                     && !self.holders.crowd.is_divided()
+                    // A starved node has not yet read the responses that prove the holders of later epochs.
+                    && (are_earlier_stalled || !fetcher.requests.link_state.is_starved())
                     && !fetch.selection.has_candidate
                     && !fetch.has_live_attempt(node, fetcher);
                 // Until the earlier epochs stall, a later one may wait for holders that work on those.

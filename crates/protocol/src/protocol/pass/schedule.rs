@@ -171,6 +171,11 @@ impl Protocol {
         if now > self.schedule.timeout + MAX_TICK_GAP {
             self.fetcher.requests.link_state.record_disconnection(now);
         }
+        if let Some(delay) = now.checked_sub(self.schedule.timeout) {
+            let link_state = &mut self.fetcher.requests.link_state;
+            link_state.record_timer_delay(delay);
+            self.announcer.header_hold.is_starved = link_state.is_starved();
+        }
         let is_timeout = now >= self.get_work_timeout();
         let is_review =
             self.schedule.are_needs_outdated || is_timeout && now >= self.get_next_review(activity);
@@ -200,7 +205,7 @@ impl Protocol {
             self.schedule.component_timeout =
                 if self.has_timed_work() { Duration::ZERO } else { self.coverage.get_next_timeout() };
         }
-        self.schedule.timeout = self.get_work_timeout();
+        self.schedule.timeout = self.get_work_timeout().max(self.node.get_time());
     }
 
     /// Whether a component waits for a time and not only for an event. Any other timer may be two block intervals late.

@@ -144,3 +144,46 @@ fn unproven_offer_retracts_no_request() {
         assert!(!matches!(action, Action::Send { connection, message: Message::Control(Control::Cancel { .. }) } if connection != liar));
     });
 }
+
+#[test]
+fn starved_host_announces_a_small_block_once_and_a_withheld_one_after_a_short_delay() {
+    // The pause, the body's size, whether it is sent, and the announcements within 0.1 s and 1 s of the header.
+    for (pause_s, body_bytes, is_sent, expected) in [
+        (0, 1000, true, [1, 2]),
+        (3, 1000, true, [0, 1]),
+        (3, 1000, false, [0, 1]),
+        (3, 1 << 20, false, [1, 1]),
+    ] {
+        let inventory = Inventory { raw_heights: std::iter::once(0..1).collect(), ..Inventory::default() };
+        let stored =
+            StoredState { tip: create_tip(0), inventory: inventory.clone(), ..StoredState::default() };
+        let config = Config { block_interval_ms: 1000, split_alignment: None, ..create_config() };
+        let (mut network, mut store) = (Network::new(config, stored), Store { next_height: 2, inventory });
+        let source = network.connect_peer(false, announce_chain(0, 0..1));
+        let subscriber =
+            network.connect_peer(false, Announcement { is_subscribed: true, ..announce_chain(0, 0..1) });
+        network.run_for(1.0, |_, _| {});
+        network.elapsed += Duration::from_secs(pause_s);
+        network.run_for(0.1, |_, _| {});
+        network.send_outcome(Outcome::ChainChanged { tip: create_tip(1), sealed: Vec::new() });
+        network.send_control(Duration::ZERO, source, Control::Announce(Box::new(announce_chain(1, 0..2))));
+        let mut announcement_count = 0;
+        let counts = [0.1, 0.9].map(|duration_s| {
+            network.run_for(duration_s, |network, action| match action {
+                Action::Send { connection, message: Message::Control(Control::Announce(_)) } => {
+                    announcement_count += u32::from(connection == subscriber)
+                }
+                Action::Run(Job::LoadBodyLengths(heights)) => {
+                    network.send_outcome(Outcome::BodyLengthsLoaded {
+                        first_height: heights.start,
+                        result: Ok(heights.map(|_| body_bytes).collect()),
+                    })
+                }
+                Action::Request { .. } if !is_sent => {}
+                action => store.handle_action(network, action),
+            });
+            announcement_count
+        });
+        assert_eq!(counts, expected, "{pause_s} s, {body_bytes} bytes");
+    }
+}

@@ -8,6 +8,7 @@ use cistern_protocol::*;
 
 use super::harness::*;
 use super::rebuild::{SYMBOL_BYTES, announce_slice, create_joiner, execute_job};
+use crate::common::*;
 
 /// Opens a decoder that lacks only the symbols below `unknown_count`.
 fn create_advanced_joiner(unknown_count: u16) -> Network {
@@ -156,4 +157,60 @@ fn full_uplink_offers_symbols_only_to_a_joiner_that_is_far_behind() {
         }
     });
     assert_eq!(recipients, [laggard]);
+}
+
+#[test]
+fn starved_host_replaces_no_request_whose_response_may_wait_in_its_socket() {
+    for (delay, is_replaced) in [(Duration::ZERO, true), (Duration::from_millis(290), false)] {
+        let (mut network, mut request_count) = (create_advanced_joiner(20), 0);
+        (0..4).for_each(|_| offer_all_symbols(&mut network, Load::Idle));
+        // The twentieth response is silent, and the test ends before its timeout.
+        let mut end = Duration::MAX;
+        while network.elapsed < end {
+            network.elapsed += delay;
+            network.run_for(0.01, |network, action| match action {
+                Action::Request { connection, id, .. } => {
+                    request_count += 1;
+                    if request_count == 20 {
+                        end = network.elapsed + Duration::from_secs(2);
+                    } else {
+                        network.send_data(connection, id, vec![0; SYMBOL_BYTES as usize]);
+                    }
+                }
+                Action::Run(Job::Decode { epoch, droplet, source, .. }) => {
+                    let (symbol, origin) = (droplet.get_symbol().unwrap(), Some((droplet, source.0)));
+                    let events = vec![DecodeEvent::Resolved { symbol, origin }];
+                    network.send_outcome(Outcome::Decoded { epoch, droplet, source, events });
+                }
+                _ => {}
+            });
+        }
+        assert_eq!(request_count > 20, is_replaced, "{delay:?}");
+    }
+}
+
+#[test]
+fn starved_host_runs_no_solver_for_a_later_epoch_whose_holders_work_on_the_first() {
+    let stored = StoredState { slice: Some(500), ..create_stored_state(2, Inventory::default()) };
+    let mut network = Network::new(Config { is_full_rebuild: true, ..create_config() }, stored);
+    let slice_epochs = rangemap::RangeSet::from_iter(Some(0..2));
+    for slice in 0..130 {
+        network.connect_peer(
+            false,
+            Announcement { slice_epochs: slice_epochs.clone(), ..announce_slice(slice) },
+        );
+    }
+    let mut solved_epochs = Vec::new();
+    for _ in 0..30 {
+        network.elapsed += Duration::from_millis(140);
+        network.run_for(0.01, |network, action| match action {
+            Action::Request { connection, id, .. } => {
+                network.drip_response(connection, id, SYMBOL_BYTES - 1000)
+            }
+            Action::Run(Job::Solve { epoch, .. }) => solved_epochs.push(epoch),
+            Action::Run(job) => execute_job(network, job),
+            _ => {}
+        });
+    }
+    assert!(solved_epochs.is_empty(), "{solved_epochs:?}");
 }
