@@ -6,4 +6,4 @@
 - **Likely cause:** the drain rebuilds each epoch. A stalled rebuild replaces no peer once every address has been dialed (`has_undialed_addresses` in `protocol/demand.rs`), so it does not return to holders that it dropped. A
   plain `rebuild` with that limit stalled in one of six such networks, also with fbac5cc6. The margin is thin: 96 slices, of which 86 are needed.
 - **Open.** No fix was tried.
-- **Test:** `checks/regressions/connection_limit_stalls_drain.py`, which is expected to fail.
+- **Test:** `checks/regressions/connection_limit_stalls_drain.py`, which is expected to fail. In its one run, the drain timed out after 180 s with no peer through the readback of its tail, which may be a second cause.
