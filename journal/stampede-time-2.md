@@ -108,7 +108,7 @@ and nearly the same peers, on machines with 0.7 idle cores against 0.9.
   verify 0.33 MB/s of the chain's 0.40. A lagging follower ranks its sources, but seeks no further introduced holder. That is untried.
 - **Dialable newcomers download 1.13 times history,** and some newcomers up to 1.8 times. The latter was not traced.
 
-Not measured: the proofs of epoch 2, which wait until the load ends, and so began only as the run was stopped. Commit 61d4dc5d, after the run, removed a deeper queue of piece requests that 161e22b3 had.
+Not measured: the proofs of epoch 2, which wait until the load ends, and so began only as the run was stopped. Commits after the run removed a deeper queue of piece requests (61d4dc5d), and changed the requests of a host that lacks CPU time (e1cc97b1), which these machines may trigger.
 
 ## Data
 
