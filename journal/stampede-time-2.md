@@ -29,6 +29,16 @@ The run of 0a1b9987 is why a scaled copy is not enough. Idle uplinks had carried
 [subscribed to liars](bugs/idle_claims_take_subscriptions.md) that claimed to be idle. And [one raw copy in each subnet](bugs/one_raw_copy_spreads_saved_epoch.md) made nearly all joiners store a saved epoch.
 The expectation was that serving followers first would cost the joiners 15 s. It cost none: they had spent their last 30 s waiting for the same late blocks.
 
+`scenarios/simulated/home-stampede-quarter.toml`, with `--tick-ms 5 --max-address-count 512`; a run takes three CPU hours:
+
+| | fbac5cc6 | 161e22b3 | 161e22b3, new seed 7717 |
+| --- | --- | --- | --- |
+| Limit, s | 187 | 184 | 181 |
+| Worst group's p99, s | 419 | **270** | **269** |
+| Dialable; undialable returning nodes, p50, s | 194; 358 | 182; 261 | 176; 261 |
+| Worst group's median `download_ratio` | 1.32 | 1.17 | 1.17 |
+| Holders that lost readiness | 659 | 2 | 0 |
+
 ## Each change's own gain
 
 Each is from the simulator, on a different scaled copy and mostly from one run, so they neither add up nor predict the machines. Under 4% is noise.
