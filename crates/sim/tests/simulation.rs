@@ -183,8 +183,9 @@ fn random_scenarios_keep_the_invariants_and_recover() {
 
 #[test]
 fn stalling_liars_stop_no_verified_progress() {
-    // In seed 42, one slow refusal set the typical speed. In the others, dripping bodies looked like a slow link.
-    (0..8).into_par_iter().chain([42, 142, 302, 507]).for_each(|seed| {
+    // In seed 42, one slow refusal set the typical speed. In seed 151, one host's keys passed a hedge to each other.
+    // In the others, dripping bodies looked like a slow link.
+    (0..8).into_par_iter().chain([42, 142, 151, 302, 507]).for_each(|seed| {
         if let Err(error) = FuzzCase::generate_kind(seed, CaseKind::Stalls).unwrap().run_checks() {
             panic!("seed {seed}: {error:#}");
         }

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use cistern_code::SLICE_DROPLET_COUNT;
 use rustc_hash::FxHashMap;
 
 use crate::address::ClientGroup;
@@ -108,6 +109,12 @@ impl ProgressWatch {
     /// The requests to the group of `peer` that have yielded no progress. New keys do not reset it.
     pub(super) fn count_unproductive_requests(&self, peer: &Peer) -> u32 {
         self.request_counts.as_ref().and_then(|counts| counts.get(&peer.group).copied()).unwrap_or(0)
+    }
+
+    /// Whether the epoch has expired, and the group of `peer` has since had a slice's worth of requests without progress.
+    /// The scheduler could otherwise replace them among the group's keys forever, and the solver would wait for them.
+    pub(super) fn is_left_to_solver(&self, peer: &Peer) -> bool {
+        self.is_expired && self.count_unproductive_requests(peer) >= SLICE_DROPLET_COUNT
     }
 
     /// Takes a verified symbol, after which the decoder knows `known_count`.

@@ -309,6 +309,7 @@ impl EpochFetch {
             && holder.crowd.is_own(source.1)
             && (has_trust_capacity || is_proven && !peer.is_idle())
             && (!holder.is_last_resort || self.is_stalled)
+            && !self.progress.is_left_to_solver(peer)
             && !self.attempts.contains_key(&source)
             && !self.refused.contains(&source);
         is_admitted.then(|| Candidate {
