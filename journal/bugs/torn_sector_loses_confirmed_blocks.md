@@ -14,7 +14,13 @@
   that looked valid counted as durable. If the copies differ at the open, the one that protects an overwrite is now synced first.
 - **Cost:** two more pages and `fsync` calls for each POST, and one of each for a follower's block
   ([ratios](../write-amplification.md#sector-backups)). A running node keeps 8 KiB for the tip, and 12 KiB for each incomplete log that it has written.
-- **Left:** the repair of an already damaged frame overwrites its neighbors' sectors without a backup, and so does any write on a disk too full
-  for a new backup. A flash device that destroys more than 4 KiB is not covered. `confirmed_bodies_survive_a_destroyed_sector_on_a_full_disk` is expected to fail.
+- **A full disk:** the first fix wrote without a backup if it could not create one. Such a write now fails, which refuses at most the preallocated
+  256 KiB that a full disk could still take. A prune appends to no log. A start on a full disk compares the tip with the device instead of overwriting it,
+  and the truncation of dead bytes frees whole sectors before its backup.
+- **Repairs:** the repair of a frame header, or of a frame from the page cache, overwrote its neighbors' sectors. It now first writes the repaired sectors
+  to a backup of its own, since an append may be in flight. That costs three more `fsync` calls, and a pass over the log's index, for each repair.
+- **Left:** a repair on a full disk still overwrites, because the damage would otherwise cost every later frame at the next start for certain. A device
+  that destroys more than the sector in flight can destroy a backup too. Without direct I/O, a start on a full disk trusts an `fsync` of the tip.
 - **Tests:** `torn_sectors.rs` and `destroyed_sectors_at_any_write_lose_nothing_confirmed`, whose disk fills every sector in flight with random
-  bytes; `one_copy_survives_failed_updates_of_two_processes_and_a_power_loss`; `checks/regressions/torn_sector_loses_confirmed_blocks.py`.
+  bytes; `confirmed_bodies_survive_a_destroyed_sector_on_a_full_disk`, `confirmed_headers_survive_a_destroyed_sector_on_a_full_disk`,
+  `neighbors_survive_a_destroyed_sector_during_a_repair`; `one_copy_survives_failed_updates_of_two_processes_and_a_power_loss`; `checks/regressions/torn_sector_loses_confirmed_blocks.py`.

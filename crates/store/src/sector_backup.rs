@@ -2,7 +2,7 @@
 //! that a disk is writing (`journal/bugs/torn_sector_loses_confirmed_blocks.md`).
 //!
 //! ```text
-//! <100 * index + kind of the target>.sectors   | frame for the first sector | frame for the last, at 4096 |
+//! <100 * index + kind of the target + purpose>.sectors   | frame for the first sector | frames at 4096 + 8192 * n |
 //! frame key: the offset in the target
 //! ```
 //!
@@ -26,6 +26,16 @@ const KIND_RADIX: u64 = 100;
 const TARGET_KINDS: [FileKind; 4] =
     [FileKind::HeaderTip, FileKind::HeaderPack, FileKind::EpochLog, FileKind::RawLog];
 
+/// The writes that a backup protects. A repair can run while an append is in flight, so each has its own file.
+#[derive(Clone, Copy)]
+pub(crate) enum Purpose {
+    Append = 0,
+    Repair = 50,
+}
+
+/// In the order of their restoration, since the last sector is valid only if all frame headers before it are.
+const PURPOSES: [Purpose; 2] = [Purpose::Repair, Purpose::Append];
+
 /// Bytes within one sector of the target.
 pub(crate) struct SectorCopy {
     pub offset: u64,
@@ -43,34 +53,43 @@ pub(crate) fn get_sector_offset(offset: u64) -> u64 {
     offset - offset % SECTOR_BYTES
 }
 
-fn get_backup_id(target: &FileId) -> FileId {
-    let index = target.index.wrapping_mul(KIND_RADIX).wrapping_add(target.kind as u64);
+/// Returns the offset of frame number `index` in a backup. A whole sector and its frame header take two sectors.
+fn get_copy_offset(index: u64) -> u64 {
+    (2 * index).saturating_sub(1) * SECTOR_BYTES
+}
+
+fn get_backup_id(target: &FileId, purpose: Purpose) -> FileId {
+    let index = target.index.wrapping_mul(KIND_RADIX).wrapping_add(target.kind as u64 + purpose as u64);
     FileId::new(FileKind::SectorBackup, index).with_generation(target.generation)
 }
 
 /// Returns generation 0 of each file that has a backup.
 pub(crate) fn list_targets(directory: &Directory) -> Vec<FileId> {
     let parse_index = |index: u64| {
-        let kind = TARGET_KINDS.into_iter().find(|&kind| kind as u64 == index % KIND_RADIX)?;
+        let kind = TARGET_KINDS.into_iter().find(|&kind| kind as u64 == index % Purpose::Repair as u64)?;
         Some(FileId::new(kind, index / KIND_RADIX))
     };
     directory.list_indices(FileKind::SectorBackup).into_iter().filter_map(parse_index).collect()
 }
 
-/// Makes the copies durable, of which only the last may be longer than a sector with its frame header. A node must write
-/// on a full disk too, so a failure only removes the backup.
+/// Makes the copies durable. Of several, the first must fit in a sector with its frame header. A failure removes the
+/// backup, since a failed `fsync` leaves its pages clean.
 pub(crate) fn write_backup(
     directory: &Directory,
     target: &FileId,
-    read_copies: impl FnOnce() -> Result<Vec<SectorCopy>>,
-) {
-    let id = get_backup_id(target);
-    if directory.is_durable()
-        && let Err(error) = read_copies().and_then(|copies| write_copies(directory, &id, &copies))
-    {
-        tracing::debug!(%error, "cannot back up the sectors of {}", directory.get_path(target).display());
-        _ = directory.remove_generation(&id);
+    purpose: Purpose,
+    copies: &[SectorCopy],
+) -> Result<()> {
+    let id = get_backup_id(target, purpose);
+    if !directory.is_durable() {
+        return Ok(());
     }
+    write_copies(directory, &id, copies).inspect_err(|_| _ = directory.remove_generation(&id))
+}
+
+/// Removes the backup of a repair of `target` that is durable.
+pub(crate) fn remove_repair_backup(directory: &Directory, target: &FileId) {
+    _ = directory.remove_generation(&get_backup_id(target, Purpose::Repair));
 }
 
 fn write_copies(directory: &Directory, id: &FileId, copies: &[SectorCopy]) -> Result<()> {
@@ -80,12 +99,12 @@ fn write_copies(directory: &Directory, id: &FileId, copies: &[SectorCopy]) -> Re
     let file = file.ok_or_else(|| directory.describe_damage(id, FormatError::MissingFile))?;
     let (stored_length, mut has_changed) = (file.get_length()?, false);
     // A file that grew with each copy would cost a commit of the file system's journal.
-    let length = (copies.len() as u64 + 1) * SECTOR_BYTES;
+    let length = get_copy_offset(copies.len() as u64).max(2 * SECTOR_BYTES);
     if stored_length < length {
         file.write_bytes(stored_length, &vec![0; (length - stored_length) as usize])?;
         directory.record_length(id, Some(length));
     }
-    for (offset, copy) in (0..).step_by(SECTOR_BYTES as usize).zip(copies) {
+    for (offset, copy) in (0..).map(get_copy_offset).zip(copies) {
         let header = FrameHeader::new(copy.offset, &copy.bytes).encode(&directory.get_preamble(id));
         let frame = [&header[..], &copy.bytes].concat();
         let mut stored = vec![0; frame.len()];
@@ -104,9 +123,10 @@ fn write_copies(directory: &Directory, id: &FileId, copies: &[SectorCopy]) -> Re
 /// Removes the backups of every generation of `target`, none of whose sectors may be in flight. The next open repeats
 /// a removal that fails.
 pub(crate) fn remove_backups(directory: &Directory, target: &FileId) {
-    let id = get_backup_id(target);
-    if directory.count_generations(&id) > 0 {
-        _ = directory.remove_file(&id);
+    for id in PURPOSES.map(|purpose| get_backup_id(target, purpose)) {
+        if directory.count_generations(&id) > 0 {
+            _ = directory.remove_file(&id);
+        }
     }
 }
 
@@ -145,11 +165,14 @@ fn split_at_sectors(offset: u64, bytes: &mut [u8]) -> impl Iterator<Item = (u64,
 
 /// Restores the sectors that a power loss has destroyed, and removes the backups. Call it before the targets are read.
 pub(crate) fn restore_sectors(directory: &Directory) {
-    for target in list_targets(directory) {
-        for generation in 0..directory.count_generations(&get_backup_id(&target)) {
+    for (target, purpose) in
+        list_targets(directory).into_iter().flat_map(|id| PURPOSES.map(|purpose| (id.clone(), purpose)))
+    {
+        for generation in 0..directory.count_generations(&get_backup_id(&target, purpose)) {
             let target = target.with_generation(generation);
-            let id = get_backup_id(&target);
-            let result = restore_file(directory, &target).and_then(|()| directory.remove_generation(&id));
+            let id = get_backup_id(&target, purpose);
+            let result =
+                restore_file(directory, &target, &id).and_then(|()| directory.remove_generation(&id));
             if let Err(error) = result {
                 tracing::warn!("cannot apply {}: {error}", directory.get_path(&id).display());
             }
@@ -157,8 +180,8 @@ pub(crate) fn restore_sectors(directory: &Directory) {
     }
 }
 
-fn restore_file(directory: &Directory, target: &FileId) -> Result<()> {
-    let mut copies = read_copies(directory, &get_backup_id(target))?;
+fn restore_file(directory: &Directory, target: &FileId, backup_id: &FileId) -> Result<()> {
+    let mut copies = read_copies(directory, backup_id)?;
     let Some(file) = directory.open_file(target, OpenMode::ReadWrite)? else { return Ok(()) };
     let (preamble, length) = (directory.get_preamble(target), file.get_length()?);
     copies.retain(|copy| copy.get_offsets().end <= length);
@@ -220,5 +243,9 @@ fn read_copies(directory: &Directory, id: &FileId) -> Result<Vec<SectorCopy>> {
         (is_in_one_sector && header.key < u64::MAX - SECTOR_BYTES && header.check_payload(payload).is_ok())
             .then(|| SectorCopy { offset: header.key, bytes: payload.to_vec() })
     };
-    Ok([0, SECTOR_BYTES].into_iter().filter_map(parse_copy).collect())
+    Ok((0..)
+        .map(get_copy_offset)
+        .take_while(|&offset| offset < bytes.len() as u64)
+        .filter_map(parse_copy)
+        .collect())
 }

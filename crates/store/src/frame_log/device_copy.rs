@@ -47,9 +47,15 @@ impl FrameLog {
         let Some(&(FrameLocation { file, offset, .. }, _)) = frames.first() else { return Ok(()) };
         let path = self.directory.get_path(&file.id);
         tracing::warn!(path = %path.display(), offset, "restoring damaged frames from the page cache");
-        let result = (frames.iter())
-            .try_for_each(|(location, payload)| location.write_frame(&self.preamble, payload))
-            .and_then(|()| file.sync_data());
+        let mut runs = frames.chunk_by(|(first, _), (second, _)| first.get_end_offset() == second.offset);
+        let result = runs.try_for_each(|run| {
+            let mut bytes = Vec::new();
+            for (location, payload) in run {
+                bytes.extend(location.header.encode(&self.preamble));
+                bytes.extend(payload);
+            }
+            self.overwrite_damage(file, run[0].0.offset, &bytes)
+        });
         let Err(error) = result else { return Ok(()) };
         tracing::warn!("{error}");
         writer.needs_rewrite = true;

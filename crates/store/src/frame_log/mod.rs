@@ -282,7 +282,7 @@ impl FrameLog {
         if writer.needs_directory_sync {
             self.directory.sync_subdirectory(self.id.kind)?;
         }
-        self.back_up_sectors(&file, writer.length);
+        self.back_up_sectors(&file, writer.length).inspect_err(|_| writer.backup_length = 0)?;
         writer.backup_length = writer.length;
         write_file_header(&file, &self.preamble, writer.length)?;
         file.sync_data()?;
@@ -367,7 +367,7 @@ impl FrameLog {
             return Ok(file);
         };
         if writer.backup_length != writer.synced_length {
-            self.back_up_sectors(&file, writer.synced_length);
+            self.back_up_sectors(&file, writer.synced_length)?;
             writer.backup_length = writer.synced_length;
         }
         if writer.needs_truncation {

@@ -9,6 +9,7 @@ use super::log_file::{FIRST_FRAME_OFFSET, write_file_header};
 use super::{FrameLog, LogScan};
 use crate::error::{Result, catch_damage};
 use crate::format::FRAME_HEADER_BYTES;
+use crate::sector_backup::SECTOR_BYTES;
 
 impl FrameLog {
     pub fn has_earlier_generation(&self) -> bool {
@@ -78,7 +79,9 @@ impl FrameLog {
         }
         for (scan, length) in truncations {
             let Some(file) = &scan.file else { continue };
-            self.back_up_sectors(file, length);
+            // Whole sectors go first, which gives a full disk room for the backup.
+            file.set_length(length.next_multiple_of(SECTOR_BYTES).min(scan.file_length))?;
+            self.back_up_sectors(file, length)?;
             file.set_length(length)?;
             self.directory.record_length(&file.id, Some(length));
             write_file_header(file, &self.preamble, scan.synced_length.min(length))?;

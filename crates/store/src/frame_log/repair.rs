@@ -25,8 +25,8 @@ impl FrameLog {
             self.needs_rescan.store(true, Ordering::SeqCst);
             if damage.cause.is_permanent() {
                 tracing::warn!(path = %damage.path.display(), offset, "restoring a damaged frame header");
-                file.write_bytes(offset, &header.encode(&self.preamble))?;
-                file.sync_data().inspect_err(|_| writer.needs_rewrite = true)?;
+                self.overwrite_damage(&file, offset, &header.encode(&self.preamble))
+                    .inspect_err(|_| writer.needs_rewrite = true)?;
             }
         }
         self.schedule_unreachable_frames(&mut writer)

@@ -220,8 +220,7 @@ impl HeaderStore {
             written_tip.append_frame(&self.directory, &durable_segment, &tip.open_segment).ok()?
         });
         let written_tip = appended_tip.map_or_else(|| self.replace_tip(&tip, &mut durable_page_count), Ok)?;
-        written_tip.back_up_sector(&self.directory);
-        *self.written_tip.lock() = Some(written_tip);
+        *self.written_tip.lock() = written_tip.back_up_sector(&self.directory).is_ok().then_some(written_tip);
         *self.durable_segment.lock() = Some(Arc::new(tip.open_segment));
         self.durable_height.store(next_height, Ordering::SeqCst);
         Ok(())

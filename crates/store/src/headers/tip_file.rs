@@ -13,7 +13,7 @@ use crate::error::{Result, catch_damage};
 use crate::file_id::{FileId, FileKind};
 use crate::file_system::OpenMode;
 use crate::format::{self, FRAME_HEADER_BYTES, FormatError, FrameHeader, PREAMBLE_BYTES, Preamble};
-use crate::sector_backup::{PatchedFile, SectorCopy, get_sector_offset, write_backup};
+use crate::sector_backup::{PatchedFile, Purpose, SectorCopy, get_sector_offset, write_backup};
 
 use super::segment::HeaderSegment;
 use super::tip::HeaderTip;
@@ -73,12 +73,17 @@ pub(super) fn sync_frames(directory: &Directory) -> Result<()> {
     {
         let offset = format::parse_record_length(&bytes).map_err(|cause| file.describe_damage(cause))?;
         let frames = bytes.get(offset as usize..).unwrap_or_default();
-        // An overwrite puts confirmed sectors in flight, so it is only for a disk that refuses a replacement.
-        if !frames.is_empty() && directory.stage_file(&id, &[&bytes]).and_then(StagedFile::commit).is_ok() {
-            return directory.sync_subdirectory(id.kind);
+        if frames.is_empty() {
+            return file.sync_data();
         }
-        file.write_bytes(offset, frames)?;
+        // An overwrite would put confirmed sectors in flight. A full disk must already have them on its device.
+        let Err(error) = directory.stage_file(&id, &[&bytes]).and_then(StagedFile::commit) else {
+            return directory.sync_subdirectory(id.kind);
+        };
         file.sync_data()?;
+        if file.differs_from_device(offset..bytes.len() as u64)? {
+            return Err(error);
+        }
     }
     Ok(())
 }
@@ -104,10 +109,10 @@ impl WrittenTip {
         Self { byte_count: bytes.len(), checksum: crc_fast::crc32_iscsi(bytes), last_sector_bytes }
     }
 
-    /// Call it before the next frame is appended.
-    pub fn back_up_sector(&self, directory: &Directory) {
+    /// A frame may be appended only once this has succeeded.
+    pub fn back_up_sector(&self, directory: &Directory) -> Result<()> {
         let (offset, bytes) = (get_sector_offset(self.byte_count as u64), self.last_sector_bytes.clone());
-        write_backup(directory, &FileKind::HeaderTip.into(), || Ok(vec![SectorCopy { offset, bytes }]));
+        write_backup(directory, &FileKind::HeaderTip.into(), Purpose::Append, &[SectorCopy { offset, bytes }])
     }
 
     /// Returns the contents, or `None` if they have changed.

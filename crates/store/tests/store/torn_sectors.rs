@@ -2,12 +2,14 @@
 
 use std::ops::Range;
 
+use cistern_store::format::FRAME_HEADER_BYTES;
 use cistern_store::{Store, StoreError};
 
 use crate::chain::{Chain, ROOT, build_options, build_parameters};
 use crate::memory_file_system::{Faults, MemoryFileSystem};
 
 const SECTOR_BYTES: usize = 4096;
+const FIRST_FRAME_OFFSET: usize = 40;
 const RAW_LOG: &str = "raw/0000000000.log";
 const RAW_BACKUP: &str = "0000000007.sectors";
 
@@ -84,7 +86,6 @@ fn blocks_survive_destroyed_sectors_also_after_a_kill_and_during_the_recovery() 
 }
 
 #[test]
-#[should_panic(expected = "known issue: torn_sector_loses_confirmed_blocks")]
 fn confirmed_bodies_survive_a_destroyed_sector_on_a_full_disk() {
     let (chain, file_system) = (create_chain(6, 1500), MemoryFileSystem::default());
     confirm_blocks(&chain, &chain.open_store(&file_system), 0..5).unwrap();
@@ -93,11 +94,69 @@ fn confirmed_bodies_survive_a_destroyed_sector_on_a_full_disk() {
     store.append_headers(&chain.verify_headers(5..6)).and_then(|_| store.sync()).unwrap();
     file_system.set_faults(Faults { is_full: true, ..Default::default() });
     // The body needs no new file, but the backup of its sector does.
-    store.write_body(&chain.verify_body(5)).unwrap();
-    let store = chain.open_store(&file_system.copy_after_destructive_power_loss(0.5, 0));
-    _ = store.scrub_epoch(0);
-    let gap = store.get_raw_heights().gaps(&(0..5)).next();
-    assert_eq!(gap, None, "known issue: torn_sector_loses_confirmed_blocks");
+    let result = store.write_body(&chain.verify_body(5));
+    assert_blocks_survive(&chain, &file_system.copy_after_destructive_power_loss(0.5, 0), 5);
+    assert!(result.unwrap_err().to_string().contains(RAW_BACKUP));
+    file_system.set_faults(Faults::default());
+    store.write_body(&chain.verify_body(5)).and_then(|()| store.sync()).unwrap();
+    assert_blocks_survive(&chain, &file_system.copy_after_power_loss(0.0, 0), 6);
+}
+
+#[test]
+fn confirmed_headers_survive_a_destroyed_sector_on_a_full_disk() {
+    let (chain, original) = (create_chain(6, 1500), MemoryFileSystem::default());
+    let store = chain.open_store(&original);
+    (0..5).for_each(|height| confirm_blocks(&chain, &store, height..height + 1).unwrap());
+    for write_count in 0..40 {
+        let file_system = original.copy_after_kill();
+        file_system.set_faults(Faults {
+            is_full: true,
+            failing_writes: write_count..u64::MAX,
+            keeps_disk_before_failure: true,
+            ..Default::default()
+        });
+        if let Ok(store) = Store::open_with(ROOT, &chain.genesis, build_options(&file_system)) {
+            _ = confirm_blocks(&chain, &store, 5..6);
+        }
+        let destroyed = file_system.copy_before_failure().copy_after_destructive_power_loss(0.5, write_count);
+        assert_blocks_survive(&chain, &destroyed, 5);
+    }
+}
+
+/// One bit of the frame header of `height` flips, in the page cache or only on the device.
+#[test]
+fn neighbors_survive_a_destroyed_sector_during_a_repair() {
+    let chain = create_chain(12, 1500);
+    for (height, is_cached) in [0, 4, 11].into_iter().flat_map(|height| [(height, false), (height, true)]) {
+        let mut survivor_counts = Vec::new();
+        for write_count in 0..40 {
+            let file_system = MemoryFileSystem::default();
+            let store = chain.open_store(&file_system);
+            confirm_blocks(&chain, &store, 0..12).unwrap();
+            let first_write = file_system.get_write_count() + write_count;
+            let flip_bit = |data: &mut Vec<u8>| {
+                data[FIRST_FRAME_OFFSET + height * (FRAME_HEADER_BYTES + 1500)] ^= 1;
+            };
+            match is_cached {
+                true => file_system.edit_file(RAW_LOG, flip_bit),
+                false => file_system.edit_device_copy(RAW_LOG, flip_bit),
+            }
+            file_system.set_faults(Faults {
+                failing_writes: first_write..u64::MAX,
+                keeps_disk_before_failure: true,
+                ..Default::default()
+            });
+            _ = store.repair_device_copies(0..12).and_then(|()| store.scrub_epoch(0));
+            let file_system = file_system.copy_before_failure();
+            let store = chain.open_store(&file_system.copy_after_destructive_power_loss(0.5, write_count));
+            _ = store.scrub_epoch(0);
+            chain.assert_bodies_match(&store);
+            survivor_counts.push(store.get_raw_heights().into_iter().flatten().count());
+        }
+        // The first count is that of the damage alone.
+        assert!(survivor_counts.is_sorted(), "{height}, {is_cached}: {survivor_counts:?}");
+        assert_eq!(survivor_counts.last(), Some(&12));
+    }
 }
 
 #[test]
