@@ -52,7 +52,7 @@ The first version took every clock of the last hour for a peer's, and narrowed t
 | **A majority also disputes without the peers whose dial has failed** | Chosen. A failure can start a dispute, and ends none. |
 | **A conclusive draw removes a later clock 30 s after its undrawn peer has left** | Chosen. |
 
-A drawn peer that has left, and that the node does not dial again, looks like one whose visit has ended. Its vote lasts for the hour.
+A drawn peer that has left, and that the node does not dial again, looks like one whose visit has ended. So the node [draws again](bugs/departed_clocks_dilute_dispute.md) while most clocks of the last 5 minutes are later.
 
 ### Cost
 

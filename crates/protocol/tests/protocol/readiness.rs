@@ -534,11 +534,47 @@ fn drawn_peers_whose_dials_fail_do_not_outvote_the_connected_ones() {
     assert!(start_follower_with_departed_peers(12, Some(DialFailure::HandshakeTimeout)).is_ready());
 }
 
+/// Returns the readiness after each block of 10 minutes, and the number of dials, of a node whose outbound target is
+/// filled with later clocks. The 60 peers that it drew before agreed with its clock. They now report a clock that is
+/// `clock_lead_ms` later, or have left if that is `None`.
+fn follow_beside_later_clocks(clock_lead_ms: Option<u64>) -> (Vec<bool>, usize) {
+    let mut follower = start_confirmed_follower();
+    follower.meet_peers(100..160, true, 0);
+    (10..26).for_each(|index| follower.connect_listening_peer(index, true, HOUR_MS));
+    let (mut samples, mut dial_count) = (Vec::new(), 0);
+    for _ in 0..120 {
+        follower.advance_time(INTERVAL_MS);
+        follower.receive_block(follower.true_unix_ms);
+        (10..26).for_each(|index| follower.receive_clock(index, follower.true_unix_ms + HOUR_MS));
+        while let Some(action) = follower.node.poll_action(follower.now) {
+            let Action::Dial(address) = action else { continue };
+            dial_count += 1;
+            match (100..160).find(|&index| get_subnet_address(index) == address).zip(clock_lead_ms) {
+                Some((index, lead_ms)) => _ = follower.meet_peers(index..index + 1, true, lead_ms),
+                None => follower.node.handle_event(
+                    follower.now,
+                    Event::DialFailed { address, kind: DialFailure::Rejected, cause: String::new() },
+                ),
+            }
+        }
+        samples.push(follower.is_ready());
+    }
+    (samples, dial_count)
+}
+
 #[test]
-#[should_panic(expected = "known issue: visited_clocks_outvote_connected_peers")]
-fn drawn_peers_that_are_not_dialed_again_do_not_outvote_the_connected_ones() {
-    let follower = start_follower_with_departed_peers(12, None);
-    assert!(!follower.is_ready(), "known issue: visited_clocks_outvote_connected_peers");
+fn drawn_peers_that_have_left_or_corrected_their_clocks_do_not_outvote_the_connected_ones() {
+    for clock_lead_ms in [None, Some(HOUR_MS)] {
+        let (samples, _) = follow_beside_later_clocks(clock_lead_ms);
+        assert!(!samples[70..].contains(&true), "{clock_lead_ms:?}: {samples:?}");
+    }
+}
+
+#[test]
+fn connected_liars_cost_one_draw_in_five_minutes_and_no_readiness() {
+    let (samples, dial_count) = follow_beside_later_clocks(Some(0));
+    assert!(!samples.contains(&false), "{samples:?}");
+    assert!(dial_count <= 2 * 61, "{dial_count}");
 }
 
 #[test]

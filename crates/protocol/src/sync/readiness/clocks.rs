@@ -26,6 +26,8 @@ const MAX_VOTE_AGE: Duration = Duration::from_secs(3600);
 const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The votes of one draw expire together, so the next draw starts this long before.
 const REDRAW_LEAD_TIME: Duration = Duration::from_secs(120);
+/// A peer may have left or corrected its clock since a report. One that is older than this does not keep a node from a draw.
+const RECENT_VOTE_AGE: Duration = Duration::from_secs(300);
 
 /// Returns what a clock that reads `unix_ms` at `now` read at monotonic time zero.
 pub(super) fn compute_origin_unix_ms(now: Now, unix_ms: u64) -> i128 {
@@ -116,6 +118,10 @@ impl Vote {
     /// Whether the voter is connected or drawn. Any other one selected itself, and has left.
     fn is_active(&self, now: Now) -> bool {
         self.is_connected || self.is_drawn(now)
+    }
+
+    fn is_recent(&self, now: Now) -> bool {
+        self.is_connected || now.monotonic <= self.connected_at + RECENT_VOTE_AGE
     }
 
     /// Whether the voter is active, and no dial has shown that it has left.
@@ -274,6 +280,7 @@ impl PeerClocks {
 
     /// Whether more clocks than liars can have are later than the local one and the drawn median, now or once the oldest
     /// votes have expired. Inbound peers select themselves, so they may soon be the majority unless the node draws more.
+    /// If most recent clocks are later, only further dials show whether the older votes still hold.
     pub(super) fn needs_drawn_clocks(&self, now: Now) -> bool {
         if self.count_later_voters(now) == 0 {
             return false;
@@ -287,6 +294,7 @@ impl PeerClocks {
             self.has_later_fraction(now, origin, |vote| vote.is_current(time))
                 || self.has_later_fraction(now, origin, |vote| vote.is_current(time) && vote.is_active(now))
         }) || self.has_later_fraction(now, origin, |vote| vote.is_present(now))
+            || self.has_later_majority(now, origin, |vote| vote.is_recent(now))
     }
 
     /// The drawn clocks that are later than both the local one and the median of all, unless the draw has overruled them.
