@@ -151,6 +151,8 @@ indexed, and everything from the first file whose size or modification time diff
 | Fault | At the start | While it runs |
 | --- | --- | --- |
 | A file is missing, torn, changed or of another chain, or leaves a gap | Exit 1, with the file and any offset and height | `local_error` names the file. The epoch is not offered until it is readable again. |
+| A file of an earlier start is left out or out of order | The node starts | `local_error` names the first unsaved epoch that the files lack. |
+| A read hangs | | Other work waits 2 s at most, and `local_error` follows after 30 s. |
 | The last blocks have no certificate | They are left out, with a warning | |
 
 ## As built: costs

@@ -35,6 +35,7 @@ pub(crate) use self::archive::ResumePoint;
 pub use self::archive::{ArchiveReader, BlockRun};
 pub use self::input::ImportInput;
 pub use self::pipe::PipeRelay;
+pub(crate) use self::restoration::build_chain_batch;
 pub use self::schedule_scan::{scan_stored_certificates, scan_stream_certificates};
 pub use self::spool::Spool;
 pub use self::stop::StopFlag;

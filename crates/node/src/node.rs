@@ -2,6 +2,7 @@
 
 use std::error::Error;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use cistern_code::BufferPool;
@@ -11,7 +12,7 @@ use futures_util::future::OptionFuture;
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, coop, spawn_blocking};
 
-use crate::archive::Archive;
+use crate::archive::{Archive, EpochSource};
 use crate::clock::read_clocks;
 use crate::config::NodeConfig;
 use crate::directory::{open_directory, open_reader_directory};
@@ -25,7 +26,7 @@ use crate::import::ImportError;
 use crate::pending_copies::{add_pending_copy, copy_pending_blocks, has_pending_copy, run_pending_copies};
 use crate::port_mapping::maintain_mapping;
 use crate::read_cache::ReadCache;
-use crate::signer::SignerThread;
+use crate::signer::{SignerThread, wait_for_declaration};
 use crate::transport::SocketLimits;
 use crate::upload_meter::UploadMeter;
 
@@ -78,7 +79,9 @@ impl Node {
         let (on_start, signers) = (hooks.on_start.clone(), config.manifest_signers.clone());
         let mapped_seeds = (config.maps_port && config.advertise.is_none() && config.role != Role::Reader)
             .then(|| config.seeds.clone());
-        let components = spawn_blocking(move || create_components(config, hooks)).await??;
+        let is_cancelled = Arc::<AtomicBool>::default();
+        let _guard = CancellationGuard(is_cancelled.clone());
+        let components = spawn_blocking(move || create_components(config, hooks, &is_cancelled)).await??;
         let handle = components.handle.clone();
         let archive = components.executor.get_archive().map(|archive| archive as _);
         let signer = SignerThread::start(signers, &handle, &components.store, archive)?;
@@ -107,6 +110,15 @@ impl Node {
 impl Drop for Node {
     fn drop(&mut self) {
         self.handle.shutdown();
+    }
+}
+
+/// Sets its flag when the future of [`Node::start`] is dropped.
+struct CancellationGuard(Arc<AtomicBool>);
+
+impl Drop for CancellationGuard {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
     }
 }
 
@@ -139,7 +151,11 @@ async fn run_node(components: Components, signer: Option<SignerThread>) -> Resul
 }
 
 /// Blocks on the disk. The output is opened last, so a node that cannot start leaves it unchanged.
-fn create_components(mut config: NodeConfig, hooks: NodeHooks) -> Result<Components, NodeError> {
+fn create_components(
+    mut config: NodeConfig,
+    hooks: NodeHooks,
+    is_cancelled: &AtomicBool,
+) -> Result<Components, NodeError> {
     let socket_limits = SocketLimits::acquire();
     let store = Arc::new(match config.role {
         Role::Reader => open_reader_directory(&config.data_directory, &config.genesis)?,
@@ -148,6 +164,15 @@ fn create_components(mut config: NodeConfig, hooks: NodeHooks) -> Result<Compone
     // If a copy fails again, this store knows the losses that a full disk could not record.
     copy_pending_blocks(&store, &config.genesis)?;
     let archive = Archive::open(&config, &store)?;
+    if let Some(archive) = &archive {
+        wait_for_declaration(
+            &config.genesis,
+            &store,
+            &config.manifest_signers,
+            &archive.get_epochs(),
+            is_cancelled,
+        );
+    }
     let mut stored = load_stored_state(&store)?;
     archive.iter().for_each(|archive| archive.extend_inventory(&mut stored.inventory));
     stored.slice = config.slice_id.or(stored.slice);

@@ -4,16 +4,18 @@ use std::collections::VecDeque;
 use std::fmt::Display;
 use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
-use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use cistern_code::{Buffer, BufferPool};
 use cistern_ledger::{Ledger, Parsed, RecordPrefix};
+use cistern_store::{PendingCalls, StoreError};
 use parking_lot::Mutex;
+use rangemap::RangeSet;
 
 use super::index::{ArchiveIndex, RecordPosition};
+use super::timeout::TimedReader;
 
 /// This many concurrent readers of consecutive heights each continue where they were, without a scan.
 const MAX_RECENT_POSITION_COUNT: usize = 64;
@@ -33,31 +35,92 @@ pub(crate) struct ArchiveFiles {
     paths: Vec<PathBuf>,
     index: ArchiveIndex,
     recent_positions: Mutex<VecDeque<(u64, RecordPosition)>>,
+    pending_calls: Arc<PendingCalls>,
+    timed_reader: TimedReader,
 }
 
 impl ArchiveFiles {
-    pub(super) fn new(ledger: Arc<dyn Ledger>, paths: Vec<PathBuf>, index: ArchiveIndex) -> Self {
-        Self { ledger, paths, index, recent_positions: Mutex::default() }
+    pub(super) fn new(
+        ledger: Arc<dyn Ledger>,
+        paths: Vec<PathBuf>,
+        index: ArchiveIndex,
+        pending_calls: Arc<PendingCalls>,
+    ) -> Arc<Self> {
+        let timed_reader = TimedReader::new();
+        Arc::new(Self {
+            ledger,
+            paths,
+            index,
+            recent_positions: Mutex::default(),
+            pending_calls,
+            timed_reader,
+        })
+    }
+
+    /// Returns the heights of the indexed records.
+    pub(crate) fn list_heights(&self) -> RangeSet<u64> {
+        self.index.iter_heights().collect()
+    }
+
+    /// Runs `read`, which reads the record at `height`, for a thread that has other work than the archive.
+    pub(crate) fn read_with_timeout<T: Send + 'static>(
+        self: &Arc<Self>,
+        height: u64,
+        read: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> Result<T, StoreError> {
+        let (files, file_index) = (self.clone(), self.get_file_index(height));
+        (self.timed_reader.run_read(file_index, move || read(&files))).map_err(|error| StoreError::Io {
+            operation: "read",
+            path: self.paths[file_index].clone(),
+            error,
+        })
     }
 
     /// Returns the body at `height`, which the caller must verify.
     pub(crate) fn read_unchecked_body(&self, height: u64, pool: &BufferPool) -> Result<Buffer, ArchiveFault> {
-        let result = self.locate_body(height).and_then(|(file, bytes)| {
-            let mut body = pool.take((bytes.end - bytes.start) as usize);
-            file.read_exact_at(&mut body, bytes.start).map(|()| body)
+        self.read_record(height, |file, prefix, body_offset| {
+            let mut body = pool.take(prefix.header.body_length as usize);
+            file.read_exact_at(&mut body, body_offset).map(|()| body)
+        })
+    }
+
+    /// Fills `target` from `offset` in the body at `height`. The caller must verify it.
+    pub(crate) fn read_unchecked_range(
+        &self,
+        height: u64,
+        offset: u64,
+        target: &mut [u8],
+    ) -> Result<(), ArchiveFault> {
+        self.read_record(height, |file, _, body_offset| file.read_exact_at(target, body_offset + offset))
+    }
+
+    /// Returns the header and the certificate at `height`, which the caller must verify.
+    pub(crate) fn read_unchecked_prefix(&self, height: u64) -> Result<RecordPrefix, ArchiveFault> {
+        self.read_record(height, |_, prefix, _| Ok(prefix))
+    }
+
+    /// Calls `read` with the result of `locate_body`.
+    fn read_record<T>(
+        &self,
+        height: u64,
+        read: impl FnOnce(File, RecordPrefix, u64) -> io::Result<T>,
+    ) -> Result<T, ArchiveFault> {
+        let result = self.pending_calls.run_external_call("an archive file", "read", || {
+            self.locate_body(height).and_then(|(file, prefix, body_offset)| read(file, prefix, body_offset))
         });
         result.map_err(|cause| self.describe_read_error(height, cause))
     }
 
-    /// Fills `target` from `offset` in the body at `height`. The caller must verify it.
-    pub(crate) fn read_unchecked_range(&self, height: u64, offset: u64, target: &mut [u8]) -> io::Result<()> {
-        let (file, bytes) = self.locate_body(height)?;
-        file.read_exact_at(target, bytes.start + offset)
+    fn get_file_index(&self, height: u64) -> usize {
+        self.index.find_position(height).map_or(0, |(_, position)| position.file_index)
     }
 
     pub(crate) fn describe_fault(&self, height: u64, cause: impl Display) -> ArchiveFault {
-        let file_index = self.index.find_position(height).map_or(0, |(_, position)| position.file_index);
-        ArchiveFault { path: self.paths[file_index].clone(), height, cause: cause.to_string() }
+        ArchiveFault {
+            path: self.paths[self.get_file_index(height)].clone(),
+            height,
+            cause: cause.to_string(),
+        }
     }
 
     fn describe_read_error(&self, height: u64, cause: io::Error) -> ArchiveFault {
@@ -67,8 +130,8 @@ impl ArchiveFiles {
         }
     }
 
-    /// Returns the file that has the body at `height`, and the body's byte range.
-    fn locate_body(&self, height: u64) -> io::Result<(File, Range<u64>)> {
+    /// Returns the file that has the record at `height`, the record's prefix, and the offset of its body.
+    fn locate_body(&self, height: u64) -> io::Result<(File, RecordPrefix, u64)> {
         let indexed =
             self.index.find_position(height).ok_or_else(|| io::Error::other("it is not indexed"))?;
         let (first_height, mut position) = (self.recent_positions.lock().iter().copied())
@@ -89,7 +152,7 @@ impl ArchiveFiles {
             recent_positions.push_front((height, position));
         }
         let body_offset = position.offset + prefix.byte_count as u64;
-        Ok((reader.into_inner(), body_offset..body_offset + prefix.header.body_length))
+        Ok((reader.into_inner(), prefix, body_offset))
     }
 
     fn read_prefix(&self, reader: &mut impl Read, height: u64) -> io::Result<RecordPrefix> {

@@ -4,13 +4,15 @@ mod files;
 mod index;
 mod memory;
 mod scan;
+mod timeout;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::{fmt, io};
 
-use cistern_code::{Buffer, BufferPool};
+use cistern_code::statement::Topic;
+use cistern_code::{Buffer, BufferPool, EpochSummary};
 use cistern_protocol::Inventory;
 use cistern_store::Store;
 use parking_lot::Mutex;
@@ -25,11 +27,13 @@ use crate::import::ImportError;
 
 /// An indexed archive.
 pub struct Archive {
-    pub(crate) files: ArchiveFiles,
+    pub(crate) files: Arc<ArchiveFiles>,
     pub(crate) memory: ArchiveMemory,
     /// The sealed epochs that the files have whole, and their heights.
     epochs: RangeSet<u64>,
     heights: RangeSet<u64>,
+    /// The sealed epochs that the files should have whole, and do not.
+    missing_epochs: RangeSet<u64>,
     /// The epochs that are not offered until a read of the fault's height succeeds, with their heights.
     faults: Mutex<BTreeMap<u64, (Range<u64>, ArchiveFault)>>,
     signing_pool: BufferPool,
@@ -64,12 +68,15 @@ impl Archive {
                 "the genesis file has no [manifests] keys, so each new node downloads all history"
             );
         }
-        let files = ArchiveFiles::new(config.genesis.ledger.clone(), config.archive_paths.clone(), index);
+        let (ledger, paths) = (config.genesis.ledger.clone(), config.archive_paths.clone());
+        let files = ArchiveFiles::new(ledger, paths, index, store.get_pending_calls().clone());
+        let missing_epochs = list_missing_epochs(config, store, &files.list_heights(), &epochs);
         Ok(Some(Arc::new(Self {
             files,
             memory,
             epochs,
             heights,
+            missing_epochs,
             faults: Mutex::default(),
             signing_pool: BufferPool::for_single_buffer(),
         })))
@@ -104,8 +111,21 @@ impl Archive {
         }
     }
 
-    pub(crate) fn get_first_fault(&self) -> Option<ArchiveFault> {
-        self.faults.lock().values().next().map(|(_, fault)| fault.clone())
+    /// Describes the first epoch that cannot be read, or else the first missing one that `store` has neither raw nor saved.
+    pub(crate) fn describe_first_fault(&self, store: &Store) -> Option<String> {
+        if let Some((_, fault)) = self.faults.lock().values().next() {
+            return Some(fault.to_string());
+        }
+        let (saved_epochs, raw_heights) = (store.get_saved_epochs(), store.get_raw_heights());
+        let epoch = (self.missing_epochs.iter().flat_map(|epochs| saved_epochs.gaps(epochs)).flatten())
+            .filter_map(|epoch| store.get_epoch(epoch))
+            .find(|epoch| raw_heights.gaps(&epoch.get_heights()).next().is_some())?;
+        Some(format!(
+            "the archive files lack heights {:?} of the unsaved epoch {}, or are not in chain order; restart the node \
+             with all of them",
+            epoch.get_heights(),
+            epoch.index
+        ))
     }
 
     /// Ends the faults whose height `is_readable` accepts.
@@ -117,6 +137,27 @@ impl Archive {
             tracing::info!("the archive supplies epoch {epoch} again");
         }
     }
+}
+
+/// Returns the epochs other than `whole_epochs` that lie between the first and the last of `heights`, or that a signing node
+/// holds as archived. The stored headers of an earlier start hide such a gap from the import.
+fn list_missing_epochs(
+    config: &NodeConfig,
+    store: &Store,
+    heights: &RangeSet<u64>,
+    whole_epochs: &RangeSet<u64>,
+) -> RangeSet<u64> {
+    let span = heights.first().zip(heights.last()).map_or(0..0, |(first, last)| first.start..last.end);
+    let statements = store.get_statement_index();
+    let is_expected = |epoch: &EpochSummary| {
+        span.contains(&epoch.first_height) && span.contains(&epoch.last_height)
+            || !config.manifest_signers.is_empty()
+                && statements.get_attested(Topic::Archived).contains(&epoch.index)
+    };
+    (whole_epochs.gaps(&(0..store.get_epoch_count())).flatten())
+        .filter_map(|epoch| store.get_epoch(epoch).filter(is_expected))
+        .map(|epoch| epoch.index..epoch.index + 1)
+        .collect()
 }
 
 /// The epochs of an archive.

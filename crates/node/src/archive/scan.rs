@@ -81,9 +81,7 @@ pub(super) fn index_archive(config: &NodeConfig, store: &Arc<Store>) -> Result<A
             scan.indexed_count += 1;
         }
         if scan.saved_at.elapsed() >= PROGRESS_INTERVAL {
-            // The certificates of an indexed run are not read again.
-            store.sync()?;
-            scan.index.save(store)?;
+            save_index(store, &scan.index);
             scan.saved_at = Instant::now();
             log_progress(position);
         }
@@ -99,11 +97,20 @@ pub(super) fn index_archive(config: &NodeConfig, store: &Arc<Store>) -> Result<A
         (describe_run, add_run),
     );
     let index = scan.into_inner().index;
-    let save_result = store.sync().and_then(|()| index.save(store));
+    save_index(store, &index);
     let heights = result?.uncertified_heights;
     if !heights.is_empty() {
         tracing::warn!("left out the heights {heights:?} of the archive, which follow its last certificate");
     }
-    save_result?;
     Ok(index)
+}
+
+/// The index is only a cache, so a node on a full disk starts without saving it.
+fn save_index(store: &Store, index: &ArchiveIndex) {
+    // An indexed run is not imported again.
+    if let Err(error) = store.sync().and_then(|()| index.save(store)) {
+        tracing::warn!(
+            "cannot save the index of the archive, so the next start may verify more of it: {error}"
+        );
+    }
 }

@@ -132,7 +132,10 @@ impl Context {
             (body, _) => return Ok(body),
         };
         let (header, files) = (self.store.read_headers(height..height + 1)?.remove(0), &archive.files);
-        let result = files.read_unchecked_body(height, &self.pool).and_then(|body| {
+        let pool = self.pool.clone();
+        let result =
+            files.read_with_timeout(height, move |files| files.read_unchecked_body(height, &pool))?;
+        let result = result.and_then(|body| {
             let result = self.genesis.ledger.verify_body(&header, &body);
             result.map(|_| body).map_err(|cause| files.describe_fault(height, cause))
         });
@@ -147,7 +150,12 @@ impl Context {
         target: &mut [u8],
     ) -> Option<()> {
         (self.store.read_unchecked_body_range(height, offset, target)).or_else(|| {
-            self.options.archive.as_ref()?.files.read_unchecked_range(height, offset, target).ok()
+            let (files, mut bytes) = (&self.options.archive.as_ref()?.files, self.pool.take(target.len()));
+            let result = files.read_with_timeout(height, move |files| {
+                files.read_unchecked_range(height, offset, &mut bytes).map(|()| bytes)
+            });
+            target.copy_from_slice(&result.ok()?.ok()?);
+            Some(())
         })
     }
 
@@ -157,8 +165,8 @@ impl Context {
         if should_recheck {
             archive.recheck_faults(|height| self.read_exclusive_body(height).is_ok());
         }
-        if let Some(fault) = archive.get_first_fault() {
-            self.report_outcome(Outcome::LocalFault(LocalError(fault.to_string())));
+        if let Some(cause) = archive.describe_first_fault(&self.store) {
+            self.report_outcome(Outcome::LocalFault(LocalError(cause)));
         }
     }
 }

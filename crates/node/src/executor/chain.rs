@@ -189,12 +189,17 @@ pub(super) fn append_headers(context: &Context, first_height: u64, payload: &[u8
         }
         .into());
     }
-    let linked_end = link_batch(context, &batch)?;
+    append_batch(context, &batch)
+}
+
+pub(super) fn append_batch(context: &Context, batch: &HeaderBatch) -> Result<(), BlockError> {
+    let linked_end = link_batch(context, batch)?;
     // Header sync descends from a distant anchor, and these headers have only lowered it.
-    if context.store.get_anchored_heights().first().is_some_and(|heights| first_height > heights.start) {
+    if context.store.get_anchored_heights().first().is_some_and(|heights| batch.first_height > heights.start)
+    {
         return Ok(());
     }
-    let mut headers = verify_headers(context, &batch)?;
+    let mut headers = verify_headers(context, batch)?;
     headers.split_off(linked_end);
     Ok(context.store.append_headers(&headers).map(drop)?)
 }

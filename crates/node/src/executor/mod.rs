@@ -15,11 +15,13 @@
 //! | `serve` | up to 4 | reads for peers, except cached droplets and pieces; they never wait behind an `fsync` or a decode |
 //! | `output` | 1 per stream | writes that wait for a consumer |
 //! | `archive` | 1 | passes over the epochs of `--archive` |
-//! | `maintenance` | 1 | the scrub and the periodic sync |
+//! | `archive-read` | up to 16 | the other workers' reads of the archive, which they await only until a timeout |
+//! | `maintenance` | up to 2 | the scrub and the periodic sync; repairs from the archive |
 //!
 //! A thread starts with its first task. `journal/executor-threads.md` has the measurements.
 
 mod archive;
+mod archive_repair;
 mod block_error;
 pub(crate) mod certificates;
 mod chain;
@@ -59,6 +61,7 @@ use cistern_store::Store;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
+use self::archive_repair::ArchiveRepair;
 pub(crate) use self::chain::decode_first_header;
 use self::context::Context;
 pub use self::context::load_stored_state;
@@ -117,7 +120,7 @@ pub struct Executor {
     certificate_worker: Worker,
     bundle_worker: Worker,
     proof_worker: Worker,
-    chain_worker: Worker,
+    chain_worker: Arc<Worker>,
     decode_workers: DecodeWorkers,
     read_worker: Worker,
     symbol_cache: Arc<Mutex<SymbolCache>>,
@@ -127,8 +130,8 @@ pub struct Executor {
     state_worker: Arc<Worker>,
     serve_worker: Worker,
     maintenance_worker: Worker,
-    /// Dropping the sender stops the maintenance.
-    maintenance_stop: Mutex<Option<mpsc::Sender<()>>>,
+    /// Dropping the senders stops the maintenance.
+    maintenance_stop: Mutex<Option<[mpsc::Sender<()>; 2]>>,
     streams: Mutex<FxHashMap<StreamId, Arc<Stream>>>,
     /// The threads of removed streams. Each keeps the store, and so its lock, until its delivery ends.
     removed_threads: Mutex<Vec<WorkerThreads>>,
@@ -148,16 +151,24 @@ impl Executor {
         context.publish_changes();
         context.publish_first_hand_heights();
         let (stop_sender, stop_signal) = mpsc::channel();
-        let maintenance_worker = Worker::new("maintenance", 1);
+        let maintenance_worker = Worker::new("maintenance", 2);
         context.spawn_task(&maintenance_worker, move |context| {
             maintenance::run_maintenance(context, &stop_signal)
         });
+        let chain_worker = Arc::new(Worker::new("chain", 1));
+        let (repair_stop_sender, stop_signal) = mpsc::channel();
+        if let Some(archive) = context.options.archive.clone() {
+            let chain_worker = chain_worker.clone();
+            context.spawn_task(&maintenance_worker, move |context| {
+                ArchiveRepair { context, archive: &archive, chain_worker: &chain_worker, stop_signal }.run()
+            });
+        }
         Self {
             context,
             certificate_worker: Worker::new("certificate", MAX_DISK_THREAD_COUNT),
             bundle_worker: Worker::new("bundle", MAX_DISK_THREAD_COUNT),
             proof_worker: Worker::new("proof", 1),
-            chain_worker: Worker::new("chain", 1),
+            chain_worker,
             decode_workers: DecodeWorkers::new(),
             read_worker: Worker::new("read", 1),
             symbol_cache: Arc::default(),
@@ -167,7 +178,7 @@ impl Executor {
             state_worker: Arc::new(Worker::new("state", 1)),
             serve_worker: Worker::new("serve", MAX_DISK_THREAD_COUNT),
             maintenance_worker,
-            maintenance_stop: Mutex::new(Some(stop_sender)),
+            maintenance_stop: Mutex::new(Some([stop_sender, repair_stop_sender])),
             streams: Mutex::default(),
             removed_threads: Mutex::default(),
         }

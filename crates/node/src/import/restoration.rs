@@ -83,11 +83,24 @@ fn restore_run(ledger: &dyn Ledger, store: &Store, run: &[&LocatedPrefix]) -> Re
     let is_storable =
         |(prefix, _): &&LocatedPrefix| prefix.certificate.is_some() && prefix.header.height < linked_end;
     let Some(last_index) = run.iter().rposition(is_storable) else { return Ok(0) };
-    let (first_height, last_height) = (run[0].0.header.height, run[last_index].0.header.height);
+    let first_height = run[0].0.header.height;
     let describe_fault = |cause| run[0].1.describe_fault(first_height, cause);
-    let prefixes = run[..=last_index].iter().map(|record| &record.0);
+    let batch = build_chain_batch(ledger, run[..=last_index].iter().map(|record| &record.0))
+        .map_err(describe_fault)?;
+    let headers =
+        verify_batch(ledger, &store.read_cursor(first_height)?, &batch, |_| None).map_err(describe_fault)?;
+    store.append_headers(&headers)?;
+    Ok(last_index + 1)
+}
+
+/// Returns the batch of the consecutive `prefixes`, with only the certificates that the header chain requires.
+pub(crate) fn build_chain_batch<'a>(
+    ledger: &dyn Ledger,
+    prefixes: impl DoubleEndedIterator<Item = &'a RecordPrefix> + Clone,
+) -> Result<HeaderBatch, ChainError> {
+    let last_height = prefixes.clone().next_back().map(|prefix| prefix.header.height);
     let is_required = |RecordPrefix { header, .. }: &&RecordPrefix| {
-        header.height == last_height
+        Some(header.height) == last_height
             || header.height.is_multiple_of(CHECKPOINT_INTERVAL)
             || ledger.get_handover(header).is_some()
     };
@@ -95,10 +108,5 @@ fn restore_run(ledger: &dyn Ledger, store: &Store, run: &[&LocatedPrefix]) -> Re
         .clone()
         .filter(is_required)
         .filter_map(|prefix| Some((prefix.header.height, prefix.certificate.clone()?)));
-    let batch = HeaderBatch::from_headers(prefixes.map(|prefix| &prefix.header), certificates.collect())
-        .map_err(describe_fault)?;
-    let headers =
-        verify_batch(ledger, &store.read_cursor(first_height)?, &batch, |_| None).map_err(describe_fault)?;
-    store.append_headers(&headers)?;
-    Ok(last_index + 1)
+    HeaderBatch::from_headers(prefixes.map(|prefix| &prefix.header), certificates.collect())
 }

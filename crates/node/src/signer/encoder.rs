@@ -7,7 +7,7 @@ use cistern_ledger::Genesis;
 use cistern_store::Store;
 use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
 
-use super::SignerError;
+use super::error::SignerError;
 use crate::encoding::read_layout;
 use crate::signing::{THREAD_BYTES, compute_signing_bytes};
 

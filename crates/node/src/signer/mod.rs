@@ -4,7 +4,9 @@
 //! since they are about to be pruned, then those of the archive. An epoch that is in neither and has no manifest is
 //! rebuilt from the network, newest first.
 
+mod archived;
 mod encoder;
+mod error;
 mod publisher;
 
 use std::collections::BTreeMap;
@@ -14,46 +16,25 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use cistern_code::statement::{Digest, PublicKey, StatementError, Topic};
-use cistern_code::{BufferPool, EpochSummary, LayoutError, Manifest};
-use cistern_ledger::{FormatError, RecordParser};
-use cistern_protocol::list_whole_intervals;
-use cistern_store::{Store, StoreError};
+use cistern_code::statement::{Digest, PublicKey, Topic};
+use cistern_code::{BufferPool, EpochSummary, Manifest};
+use cistern_ledger::RecordParser;
+use cistern_store::Store;
 use futures_util::StreamExt;
 use rangemap::RangeSet;
 
+pub(crate) use self::archived::wait_for_declaration;
 use self::encoder::ManifestEncoder;
-use self::publisher::Publisher;
+use self::error::SignerError;
+use self::publisher::{POLL_INTERVAL, Publisher, SignerSet, subtract_epochs};
 use crate::archive::EpochSource;
 use crate::error::{NodeError, NodeStopped};
 use crate::handle::NodeHandle;
-use crate::signing::{KeyError, ManifestSigner};
-use crate::stream_request::StreamError;
+use crate::signing::ManifestSigner;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The delay after a failure doubles from the first value to the second.
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_mins(10);
-
-#[derive(Debug, thiserror::Error)]
-enum SignerError {
-    #[error(transparent)]
-    Key(#[from] KeyError),
-    #[error(transparent)]
-    Statement(#[from] StatementError),
-    #[error(transparent)]
-    Store(#[from] StoreError),
-    #[error(transparent)]
-    Layout(#[from] LayoutError),
-    #[error(transparent)]
-    Stream(#[from] StreamError),
-    #[error(transparent)]
-    Format(#[from] FormatError),
-    #[error("cannot read the archive: {0}")]
-    Archive(io::Error),
-    #[error("the raw body at height {0} was pruned")]
-    Pruned(u64),
-}
 
 /// The thread of a signer. Dropping it ends the thread without waiting.
 pub(crate) struct SignerThread {
@@ -83,7 +64,7 @@ impl SignerThread {
             encoder: encoder.map_err(io::Error::other).map_err(describe_error)?,
             is_stopping: is_stopping.clone(),
         };
-        let progress = Progress { unidentified_signers: signers, ..Progress::default() };
+        let progress = Progress { signers: SignerSet::new(signers), ..Progress::default() };
         let thread = thread::Builder::new().name("signer".to_owned()).spawn(move || signer.run(progress));
         Ok(Some(Self { thread: Some(thread.map_err(describe_error)?), is_stopping }))
     }
@@ -123,8 +104,7 @@ impl Retry {
 /// What this process has done.
 #[derive(Default)]
 struct Progress {
-    unidentified_signers: Vec<ManifestSigner>,
-    signers: Vec<(PublicKey, ManifestSigner)>,
+    signers: SignerSet,
     computed_epochs: RangeSet<u64>,
     /// Those of `computed_epochs`. They are signed again if a peer supplies a page that this node's disk had lost.
     digests: BTreeMap<u64, Digest>,
@@ -166,7 +146,8 @@ impl Signer {
     fn run(&self, mut progress: Progress) {
         while !self.is_stopping() {
             if progress.signing_retry.is_due() {
-                match self.identify_signers(&mut progress).and(self.sign_statements(&mut progress)) {
+                let result = progress.signers.identify_signers(&self.node.genesis, &self.is_stopping);
+                match result.and(self.sign_statements(&mut progress)) {
                     Err(error) if !self.is_stopping() => {
                         tracing::warn!("cannot sign with a manifest key: {error}");
                         progress.signing_retry.record_failure();
@@ -185,27 +166,16 @@ impl Signer {
         }
     }
 
-    fn identify_signers(&self, progress: &mut Progress) -> Result<(), SignerError> {
-        let mut result = Ok(());
-        progress.unidentified_signers.retain(|signer| {
-            let key = signer.find_public_key(&self.node.genesis, &self.is_stopping);
-            key.map(|key| progress.signers.push((key, signer.clone())))
-                .map_err(|error| result = Err(error))
-                .is_err()
-        });
-        Ok(result?)
-    }
-
     fn sign_statements(&self, progress: &mut Progress) -> Result<(), SignerError> {
-        if progress.signers.is_empty() {
+        if progress.signers.identified.is_empty() {
             return Ok(());
         }
-        let publisher = self.create_publisher(&progress.signers);
+        let publisher = self.create_publisher(&progress.signers.identified);
         let epochs = &subtract_epochs(&progress.computed_epochs, &publisher.get_signed(Topic::Manifest))
             | &progress.new_epochs;
         let entries = epochs.into_iter().flatten().map(|epoch| (epoch, progress.digests[&epoch]));
         publisher.sign_entries(Topic::Manifest, &entries.collect())?;
-        if progress.unidentified_signers.is_empty() {
+        if progress.signers.are_all_identified() {
             for epoch in std::mem::take(&mut progress.new_epochs).into_iter().flatten() {
                 tracing::info!("signed the manifest of epoch {epoch}");
             }
@@ -213,38 +183,14 @@ impl Signer {
         let saved_epochs = self.store.get_saved_epochs();
         let epochs = self.archive.as_ref().map(|archive| archive.get_epochs()).unwrap_or_default();
         let epochs = subtract_epochs(&epochs, &(&progress.declared_epochs | &saved_epochs));
-        let summaries =
-            Vec::from_iter(epochs.iter().cloned().flatten().filter_map(|epoch| self.store.get_epoch(epoch)));
-        self.sign_archived_bundle_roots(
-            &publisher,
-            &summaries.iter().map(|epoch| epoch.get_heights()).collect(),
-        )?;
-        publisher.sign_entries(
-            Topic::Archived,
-            &summaries.iter().map(|epoch| (epoch.index, epoch.last_block_id.0)).collect(),
-        )?;
-        progress.declared_epochs.extend(epochs);
-
-        // A retraction signs every page again, so it waits for the whole archive.
-        let epochs = subtract_epochs(&publisher.get_signed(Topic::Archived), &progress.retracted_epochs);
-        if !epochs.is_empty() && subtract_epochs(&epochs, &saved_epochs).is_empty() {
-            publisher.retract_entries(Topic::Archived, &epochs)?;
-            progress.retracted_epochs.extend(epochs);
+        archived::declare_epochs(&publisher, &epochs)?;
+        let retracted_epochs = archived::retract_saved_epochs(&publisher, &progress.retracted_epochs)?;
+        // A key that is identified later must sign both too.
+        if progress.signers.are_all_identified() {
+            progress.declared_epochs.extend(epochs);
+            progress.retracted_epochs.extend(retracted_epochs);
         }
         self.sign_bundle_roots(&publisher)
-    }
-
-    /// Signs the bundles within the archived `heights`, so that volunteers copy one shard of each from the archive.
-    fn sign_archived_bundle_roots(
-        &self,
-        publisher: &Publisher,
-        heights: &RangeSet<u64>,
-    ) -> Result<(), SignerError> {
-        let intervals =
-            subtract_epochs(&list_whole_intervals(heights), &publisher.get_signed(Topic::BundleRoot));
-        let entries = (intervals.into_iter().flatten())
-            .filter_map(|interval| Some((interval, self.store.read_raw_bundle_digest(interval).ok()??)));
-        publisher.sign_entries(Topic::BundleRoot, &entries.collect())
     }
 
     /// Signs the bundles of certificates that the node has verified and pruned. One with a damaged file is skipped.
@@ -260,7 +206,7 @@ impl Signer {
 
     fn select_epoch(&self, progress: &Progress) -> Option<(EpochSummary, Origin<'_>)> {
         let store = &self.store;
-        let signed_epochs = self.create_publisher(&progress.signers).get_signed(Topic::Manifest);
+        let signed_epochs = self.create_publisher(&progress.signers.identified).get_signed(Topic::Manifest);
         let mut skipped_epochs =
             &(&signed_epochs & &store.get_slice_hash_epochs()) | &store.get_manifest_epochs();
         skipped_epochs.extend(&progress.computed_epochs | &progress.failed_epochs);
@@ -348,8 +294,4 @@ impl Signer {
             }
         }
     }
-}
-
-fn subtract_epochs(epochs: &RangeSet<u64>, removed_epochs: &RangeSet<u64>) -> RangeSet<u64> {
-    epochs.iter().flat_map(|range| removed_epochs.gaps(range)).collect()
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use bytes::Bytes;
 use cistern_code::statement::{Digest, PublicKey, Topic, VerifiedStatement};
@@ -9,7 +10,42 @@ use cistern_ledger::Genesis;
 use cistern_store::Store;
 use rangemap::RangeSet;
 
-use super::{ManifestSigner, SignerError};
+use super::error::SignerError;
+use crate::signing::ManifestSigner;
+
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// A node's signers, of which a command may not have revealed its key yet.
+#[derive(Default)]
+pub(super) struct SignerSet {
+    pub(super) identified: Vec<(PublicKey, ManifestSigner)>,
+    unidentified: Vec<ManifestSigner>,
+}
+
+impl SignerSet {
+    pub(super) fn new(signers: Vec<ManifestSigner>) -> Self {
+        Self { identified: Vec::new(), unidentified: signers }
+    }
+
+    pub(super) fn are_all_identified(&self) -> bool {
+        self.unidentified.is_empty()
+    }
+
+    pub(super) fn identify_signers(
+        &mut self,
+        genesis: &Genesis,
+        is_stopping: &AtomicBool,
+    ) -> Result<(), SignerError> {
+        let mut result = Ok(());
+        self.unidentified.retain(|signer| {
+            let key = signer.find_public_key(genesis, is_stopping);
+            key.map(|key| self.identified.push((key, signer.clone())))
+                .map_err(|error| result = Err(error))
+                .is_err()
+        });
+        Ok(result?)
+    }
+}
 
 pub(super) struct Publisher<'a> {
     pub(super) genesis: &'a Genesis,
@@ -25,6 +61,17 @@ impl Publisher<'_> {
         let keys = self.signers.iter().map(|(key, _)| key).filter(|key| index.is_enabled(key));
         (keys.filter_map(|key| index.get_signed(key, topic)))
             .fold(RangeSet::from_iter(Some(0..u64::MAX)), |common, signed| &common & &signed.indices)
+    }
+
+    /// Calls `publish` with a publisher of each single key, also after a failure, and returns the first error.
+    pub(super) fn run_for_each_key(
+        &self,
+        mut publish: impl FnMut(&Publisher) -> Result<(), SignerError>,
+    ) -> Result<(), SignerError> {
+        self.signers
+            .chunks(1)
+            .map(|signers| publish(&Publisher { signers, ..*self }))
+            .fold(Ok(()), Result::and)
     }
 
     /// Adds or changes `entries`.
@@ -59,4 +106,8 @@ impl Publisher<'_> {
         };
         Vec::from_iter(self.signers.iter().map(publish)).into_iter().collect()
     }
+}
+
+pub(super) fn subtract_epochs(epochs: &RangeSet<u64>, removed_epochs: &RangeSet<u64>) -> RangeSet<u64> {
+    epochs.iter().flat_map(|range| removed_epochs.gaps(range)).collect()
 }

@@ -20,7 +20,7 @@ fn create_key(key_index: u8) -> SigningKey {
 
 impl SignedNetwork {
     /// Changes the genesis file of the nodes that start from now on.
-    fn list_keys(&mut self, key_indices: &[u8]) {
+    pub fn list_keys(&mut self, key_indices: &[u8]) {
         let keys =
             Vec::from_iter(key_indices.iter().map(|&index| hex::encode(create_key(index).verifying_key())));
         let text = format!("{}\n[manifests]\nkeys = {keys:?}\n", self.network.genesis_text);

@@ -59,7 +59,7 @@ impl Protocol {
             || !self.certificates.is_complete(&self.node, &self.peering, &self.fetcher)
         {
             HistoryVerification::Incomplete
-        } else if copied_epochs.is_empty() {
+        } else if copied_epochs.is_empty() && local.certificates.status.copied_certificate_count == 0 {
             HistoryVerification::Bodies
         } else {
             HistoryVerification::Manifests

@@ -16,7 +16,8 @@ pub enum HistoryVerification {
     /// Some epoch is not verified in either way, or the node still lacks certificates that its peers hold.
     #[default]
     Incomplete,
-    /// Of some epochs it has verified only the headers, and its own slice against the manifest.
+    /// Of some epochs it has verified only the headers, and its own slice against the manifest. Or it has copied a
+    /// certificate shard whose signatures it has not verified.
     Manifests,
     /// It has checked every body against its header.
     Bodies,
