@@ -115,7 +115,9 @@ impl CometLedger {
         let (count, limit) = (next.get_validators().len(), self.max_validator_count);
         if proto_header.validators_hash != validators.present.compute_hash() {
             let source = if header.height == 0 { "genesis file" } else { "previous header" };
-            Err(format!("validators_hash is not that of the {source}'s validators"))
+            Err(format!(
+                "validators_hash is not that of the {source}'s validators, so it is of another chain or branch"
+            ))
         } else if count > limit {
             Err(format!("the next set has {count} validators, over max_validator_count {limit}"))
         } else if proto_header.next_validators_hash != next.compute_hash()

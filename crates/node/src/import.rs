@@ -42,7 +42,6 @@ pub use self::stop::StopFlag;
 use self::writer::RunWriter;
 use crate::directory::open_directory;
 use crate::encoding::MAX_RESIDENT_HEADER_COUNT;
-use crate::first_hand::add_first_hand_heights;
 use crate::fork::{Fork, ForkError};
 
 /// Each thread holds one body and one slice in memory. More than this outrun any disk that holds an archive.
@@ -236,7 +235,6 @@ pub(crate) fn import_into_store<Description>(
         result => result?,
     }
     sync_result?;
-    reader.get_first_hand_heights().map_or(Ok(()), |heights| add_first_hand_heights(store, heights))?;
     store.check_directory()?;
     let raw_heights = store.get_raw_heights();
     let raw_epoch_count =
@@ -285,7 +283,9 @@ fn write_runs<Description>(
         writer.write_run(run)?;
         on_written(index, description)
     };
-    let runs = Mutex::new(reader.enumerate());
+    // A later import may start after the last stored body, also if this one fails or is killed.
+    let read_run = || Some(reader.next()?.and_then(|run| reader.record_first_hand_heights().map(|()| run)));
+    let runs = Mutex::new(std::iter::from_fn(read_run).enumerate());
     let errors = Mutex::new(Vec::new());
     let take_run = || {
         let mut runs = runs.lock();

@@ -40,6 +40,31 @@ fn streams_and_their_data_directory_give_the_schedule_of_the_chain() {
 }
 
 #[test]
+fn abandoned_blocks_do_not_change_the_schedule() {
+    let workspace = Workspace::new(0);
+    for (name, heights, body_byte) in [("whole", 0..101, 1), ("abandoned", 0..54, 2), ("second", 52..101, 1)]
+    {
+        let (mut builder, mut stream) = (ChainBuilder::new(&ChainParameters::default()).unwrap(), Vec::new());
+        for height in 0..heights.end {
+            let body = vec![if height < 52 { 1 } else { body_byte }];
+            let record = builder.append_block(height * 5000, body.into(), height % 10 == 0);
+            if heights.contains(&height) {
+                write_record(&*builder.get_genesis().ledger, &record, &mut stream);
+            }
+        }
+        workspace.write_file(name, stream);
+        workspace.write_file("sparse.toml", builder.get_genesis_text());
+    }
+    let derive_table = |inputs: &str| {
+        let arguments = format!("certificate-schedule --genesis sparse.toml {inputs}");
+        run_expecting(&mut workspace.create_command(&arguments), 0, "")
+    };
+    for inputs in ["abandoned second", "abandoned whole", "whole abandoned"] {
+        assert_eq!(derive_table(inputs), derive_table("whole"), "{inputs}");
+    }
+}
+
+#[test]
 fn table_that_omits_certificates_comes_with_a_warning() {
     let workspace = Workspace::new(0);
     let mut builder = ChainBuilder::new(&ChainParameters::default()).unwrap();

@@ -322,6 +322,29 @@ fn import_chain(workspace: &Workspace, builder: &ChainBuilder, exit_code: i32) {
     );
 }
 
+#[test]
+fn output_is_repaired_after_a_flipped_bit_in_a_transition() {
+    const NEW_POWER: u64 = 1_234_567;
+    let (workspace, mut builder) = (Workspace::new(0), ChainBuilder::new(FIRST_HEIGHT, &[1_200_000; 4]));
+    workspace.write_file("comet.toml", builder.get_genesis_file().to_toml());
+    for index in 0..6 {
+        let powers = [NEW_POWER, 1_200_000, 1_200_000, 1_200_000];
+        builder.append_block(index * 5000, vec![vec![7; 10]], (index == 3).then_some(&powers));
+    }
+    import_chain(&workspace, &builder, 0);
+    let arguments = format!(
+        "rebuild --genesis comet.toml --data-dir data --output out --until-height {}",
+        FIRST_HEIGHT + 5
+    );
+    run_expecting(&mut workspace.create_node_command(&arguments), 0, "");
+    let expected = workspace.read_file("out");
+    let mut content = expected.clone();
+    content[expected.windows(8).position(|window| window == NEW_POWER.to_le_bytes()).unwrap()] ^= 1;
+    workspace.write_file("out", content);
+    run_expecting(&mut workspace.create_node_command(&arguments), 0, "");
+    assert!(workspace.read_file("out") == expected);
+}
+
 /// `cometbft genesis` selects `symbol_count` from the estimate.
 #[test]
 fn stored_headers_of_150_changing_validators_are_within_their_estimate() {

@@ -57,6 +57,11 @@ impl ScheduleBuilder {
         *block = certification.max(*block);
     }
 
+    /// Removes the blocks from `height` on, which the ledger has abandoned.
+    pub fn remove_blocks_from(&mut self, height: u64) {
+        self.blocks.truncate(height as usize);
+    }
+
     /// Returns the rule that the newest certificates follow, as a range that starts after the last block.
     pub fn infer_future_range(&self) -> Option<ScheduleRange> {
         let Range { start: start_height, end: end_height } = self.find_recent_heights();

@@ -12,6 +12,7 @@ impl DetachedChain {
     /// Continues the chain with `headers`, or starts another. Returns whether they link it, which makes its blocks anchors.
     pub(super) fn link_headers(&mut self, store: &Store, headers: &[Header]) -> Result<bool, StoreError> {
         let is_linked = headers.windows(2).all(|pair| pair[1].parent_id == pair[0].id);
+        let headers = self.skip_repeated_headers(headers);
         let Some((first, last)) =
             headers.first().zip(headers.last()).filter(|ends| is_linked && ends.0.height > 0)
         else {
@@ -36,5 +37,18 @@ impl DetachedChain {
             headers.iter().filter(is_kept).map(|header| BlockPin { height: header.height, id: header.id }),
         );
         Ok(false)
+    }
+
+    /// Returns those of `headers` that follow the chain, if the others lie within it and contradict none of its blocks.
+    fn skip_repeated_headers<'a>(&self, headers: &'a [Header]) -> &'a [Header] {
+        let Some((parent, last)) = self.0.first().zip(self.0.last()) else { return headers };
+        let (repeated, later) =
+            headers.split_at(headers.partition_point(|header| header.height <= last.height));
+        let is_consistent = |header: &Header| {
+            header.height > parent.height
+                && (self.0.binary_search_by_key(&header.height, |block| block.height))
+                    .map_or(true, |index| self.0[index].id == header.id)
+        };
+        if repeated.iter().all(is_consistent) { later } else { headers }
     }
 }

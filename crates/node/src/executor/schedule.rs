@@ -118,7 +118,7 @@ impl Context {
         }
     }
 
-    /// Takes the durable `heights` of a submission. Only one with an uncertified block costs a write.
+    /// Takes submitted `heights` whose headers and certificates are durable. Only an uncertified block costs a write.
     pub(super) fn record_first_hand(
         &self,
         heights: Range<u64>,

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cistern_code::certificates::get_interval;
 use cistern_code::{Buffer, BufferPool, DropletId, EpochLayout, EpochSummary, LayoutError, VerifiedDroplet};
 use cistern_ledger::{
     BlockId, CHECKPOINT_INTERVAL, Certificate, ChainError, ChainVerifier, Genesis, Header, RecordPrefix,
@@ -22,6 +23,7 @@ use super::restoration::{check_no_fork, describe_fork, describe_unlinked_record,
 use super::spooled_group::SpooledGroups;
 use super::{ImportError, ImportInput, RecordFault, Spool, StopFlag, catch_damage};
 use crate::encoding::encode_bodies;
+use crate::first_hand::add_first_hand_heights;
 use crate::fork::{Certifiers, Fork};
 
 /// A block whose header is in the store.
@@ -169,6 +171,8 @@ pub struct ArchiveReader<'a> {
     certified_count: u64,
     /// The heights of all blocks that entered `certified`.
     accepted_heights: RangeSet<u64>,
+    /// Those of them whose certificates the store has taken.
+    first_hand_heights: RangeSet<u64>,
     has_uncertified_record: bool,
     unscheduled_count: u64,
     last_unscheduled_height: Option<u64>,
@@ -207,6 +211,7 @@ impl<'a> ArchiveReader<'a> {
             certified: VecDeque::new(),
             certified_count: 0,
             accepted_heights: RangeSet::new(),
+            first_hand_heights: RangeSet::new(),
             has_uncertified_record: false,
             unscheduled_count: 0,
             last_unscheduled_height: None,
@@ -242,18 +247,24 @@ impl<'a> ArchiveReader<'a> {
         self.unscheduled_count
     }
 
-    /// Returns the heights to record as first-hand: none if a schedule or their certificates allow their delivery.
-    pub(crate) fn get_first_hand_heights(&self) -> Option<&RangeSet<u64>> {
-        (self.has_uncertified_record && self.genesis.get_declarations().certificates.is_none())
-            .then_some(&self.accepted_heights)
+    /// Durably records the blocks read so far as first-hand, unless a schedule or their certificates allow their delivery.
+    pub(super) fn record_first_hand_heights(&self) -> Result<(), ImportError> {
+        if self.has_uncertified_record && self.genesis.get_declarations().certificates.is_none() {
+            self.store.sync()?;
+            add_first_hand_heights(self.store, &self.first_hand_heights)?;
+        }
+        Ok(())
     }
 
+    /// `certificates` must be all that the accepted blocks still lack.
     fn write_scheduled_certificates(
-        &self,
+        &mut self,
         mut certificates: Vec<VerifiedCertificate>,
     ) -> Result<(), ImportError> {
         certificates.retain(|verified| self.genesis.get_declarations().requires_certificate(verified.height));
-        Ok(self.store.write_certificates(&certificates).map(drop)?)
+        self.store.write_certificates(&certificates)?;
+        self.first_hand_heights.clone_from(&self.accepted_heights);
+        Ok(())
     }
 
     /// Leaves out the records of the final `group` that would start a damaged range, if none of them has a certificate.
@@ -343,7 +354,15 @@ impl<'a> ArchiveReader<'a> {
                 _ if self.stop_flag.is_set() => break Err(ImportError::Interrupted),
                 Ok(Some((prefix, location))) => {
                     let height = prefix.header.height;
-                    if let Err(cause) = check_schedule(ledger, &prefix) {
+                    // An earlier input may have had the certificate that this repeated record lacks.
+                    if let Err(cause) = check_schedule(ledger, &prefix)
+                        && !(self.accepted_heights.contains(&height)
+                            && self
+                                .store
+                                .get_interval_summary(get_interval(height))
+                                .get_held_heights()
+                                .contains(height))
+                    {
                         break Err(location.describe_fault(height, cause));
                     }
                     self.has_uncertified_record |= prefix.certificate.is_none();
@@ -607,7 +626,7 @@ impl<'a> ArchiveReader<'a> {
 }
 
 fn describe_spool_error(cause: std::io::Error) -> ImportError {
-    ImportError::Spool { input: "the replacements of damaged headers".to_owned(), cause }
+    ImportError::Spool { input: "the records below a pin or a damaged header".to_owned(), cause }
 }
 
 impl Iterator for ArchiveReader<'_> {

@@ -216,6 +216,21 @@ fn no_block_extends_a_chain_whose_header_at_a_new_pin_is_damaged() {
 }
 
 #[test]
+fn repeated_and_overlapping_batches_keep_the_blocks_above_a_gap() {
+    let [chain, fork] = generate_branches();
+    for repeated_heights in [400..600, 200..400, 300..310, 500..700] {
+        let mut harness = Harness::new(&chain.genesis);
+        harness.submit_blocks(fork.encode_stream(200..600)).unwrap_err();
+        for heights in [200..400, 400..600, repeated_heights.clone(), 600..810] {
+            harness.submit_blocks(chain.encode_stream(heights)).unwrap_err();
+        }
+        assert_eq!(harness.store.find_anchor_height(), Some(199), "{repeated_heights:?}");
+        let blocks = harness.store.read_known_blocks(0..810).unwrap();
+        assert!(blocks.iter().all(|block| chain.records[block.height as usize].header.id == block.id));
+    }
+}
+
+#[test]
 fn blocks_that_are_posted_above_a_gap_become_anchors_once_they_reach_the_pin() {
     let [chain, fork] = generate_branches();
     let mut harness = Harness::new(&chain.genesis);

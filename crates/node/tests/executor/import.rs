@@ -607,3 +607,35 @@ fn import_refuses_a_missing_scheduled_certificate_and_counts_unscheduled_ones() 
     let store = Store::open(&importer.data_directory, &chain.genesis).unwrap();
     assert_eq!(store.read_certificates(0..600).unwrap().len(), 60 + 3);
 }
+
+#[test]
+fn stored_blocks_of_a_failed_import_are_first_hand() {
+    let importer = Importer { chain: Chain::generate_without_schedule(), ..Importer::new() };
+    let mut stream = importer.chain.encode_stream(0..56);
+    stream.pop();
+    importer.import_streams(&[stream]).unwrap_err();
+    importer.import_range(50..100).unwrap();
+    let mut harness = Harness::open(importer.data_directory, &importer.chain.genesis, 0);
+    harness.wait_until(|harness| !harness.first_hand_heights.is_empty());
+    assert_eq!(harness.first_hand_heights, [0..100; 1]);
+}
+
+#[test]
+fn repeated_record_needs_no_certificate_that_an_earlier_input_had() {
+    let importer = Importer::new();
+    let mut stripped_chain = Chain::new();
+    stripped_chain.records[49].certificate = None;
+    let streams = [importer.chain.encode_stream(0..50), stripped_chain.encode_stream(40..100)];
+    assert_eq!(importer.import_streams(&streams).unwrap().next_height, 100);
+    assert_eq!(importer.open_store().read_certificates(49..50).unwrap().len(), 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: derived_schedule_refuses_overlap")]
+fn record_needs_no_certificate_that_a_later_input_has() {
+    let importer = Importer::new();
+    let mut stripped_chain = Chain::new();
+    stripped_chain.records[49].certificate = None;
+    let streams = [stripped_chain.encode_stream(0..50), importer.chain.encode_stream(40..100)];
+    importer.import_streams(&streams).expect("known issue: derived_schedule_refuses_overlap");
+}

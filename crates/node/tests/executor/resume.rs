@@ -454,6 +454,33 @@ fn flipped_bit_in_a_last_record_without_body_and_certificate_is_repaired() {
 }
 
 #[test]
+fn header_is_repaired_beside_a_certificate_that_the_node_has_dropped() {
+    let mut fixture = OutputFixture::with_own_file();
+    fixture.chain = Chain::generate_with_unscheduled_certificates();
+    let stream = fixture.chain.encode_stream(0..60);
+    // The height, the timestamp, the body length, the parent id and the body hash.
+    for (height, index) in
+        [5, 57].into_iter().flat_map(|height| [0, 8, 16, 20, 60].map(|index| (height, index)))
+    {
+        let mut content = stream.clone();
+        content[fixture.get_offset(height) + index] ^= 1;
+        assert_eq!(fixture.assert_completed(&content, 0..60), [height]);
+        assert!(fs::read(&fixture.path).unwrap() == stream);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: live_output_not_repaired")]
+fn decayed_certificate_that_the_node_has_dropped_is_repaired() {
+    let mut fixture = OutputFixture::with_own_file();
+    fixture.chain = Chain::generate_with_unscheduled_certificates();
+    let mut content = fixture.chain.encode_stream(0..60);
+    content[fixture.get_offset(5) + 120] ^= 1;
+    fs::write(&fixture.path, content).unwrap();
+    fixture.complete_file(60).expect("known issue: live_output_not_repaired");
+}
+
+#[test]
 fn repair_of_one_record_reads_only_the_large_certificates_near_it() {
     const DAMAGED_HEIGHT: u64 = 5;
     let mut fixture = OutputFixture::new(Chain::generate_with_large_certificates(), Harness::with_blocks);

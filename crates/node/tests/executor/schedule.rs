@@ -85,6 +85,20 @@ fn submitted_blocks_are_first_hand_also_after_a_restart() {
     assert_eq!(harness.first_hand_heights, [0..30, 50..60]);
 }
 
+#[test]
+fn stored_blocks_of_a_failed_submission_are_first_hand() {
+    let chain = Chain::generate_without_schedule();
+    let (mut harness, mut stream) = (Harness::new(&chain.genesis), chain.encode_stream(0..600));
+    *stream.last_mut().unwrap() ^= 1;
+    harness.submit_blocks(stream).unwrap_err();
+    harness.restart_executor(&chain.genesis);
+    harness.first_hand_heights.clear();
+    harness.submit_blocks(chain.encode_stream(0..10)).unwrap();
+    let held_heights = harness.store.get_raw_heights().get(&0).cloned().unwrap();
+    assert!(held_heights.end > 10);
+    assert_eq!(harness.first_hand_heights, [held_heights, 0..10]);
+}
+
 /// Returns the error with which the scan refuses an output file of `content`, if any.
 fn find_scan_error(mut harness: Harness, chain: &Chain, content: Vec<u8>) -> Option<String> {
     let path = harness.scratch_directory.path().join("output.blocks");

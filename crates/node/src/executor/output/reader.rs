@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use cistern_ledger::{Ledger, Parsed, RecordPrefix};
+use cistern_ledger::{Certificate, Header, Ledger, Parsed, RecordPrefix};
 
 const ZERO_SEARCH_BYTES: u64 = 64 << 10;
 
@@ -30,10 +30,35 @@ impl RecordReader {
 
     /// Parses as if zeros followed the file, which yields the header before a torn certificate.
     pub(super) fn read_prefix(&self, offset: u64) -> io::Result<Option<RecordPrefix>> {
+        Ok(self.parse_prefix(&self.read_prefix_bytes(offset)?))
+    }
+
+    /// Like [`read_prefix`](Self::read_prefix), as if the bytes before the certificate were those of `header`.
+    pub(super) fn read_prefix_with_header(
+        &self,
+        offset: u64,
+        header: &Header,
+    ) -> io::Result<Option<RecordPrefix>> {
+        // The two encodings differ from the first byte of the certificate's field on.
+        let [uncertified, certified] = [None, Some(Certificate(vec![u8::MAX].into()))].map(|certificate| {
+            let mut bytes = Vec::new();
+            self.ledger.write_record_prefix(header, certificate.as_ref(), &mut bytes);
+            bytes
+        });
+        let header_bytes = uncertified
+            .into_iter()
+            .zip(certified)
+            .map_while(|(first, second)| (first == second).then_some(first));
+        let mut bytes = self.read_prefix_bytes(offset)?;
+        bytes.iter_mut().zip(header_bytes).for_each(|(actual, expected)| *actual = expected);
+        Ok(self.parse_prefix(&bytes))
+    }
+
+    fn read_prefix_bytes(&self, offset: u64) -> io::Result<Vec<u8>> {
         let max_prefix_bytes = self.ledger.get_max_prefix_bytes();
         let mut bytes = self.read_bytes(offset, max_prefix_bytes)?;
         bytes.resize(max_prefix_bytes as usize, 0);
-        Ok(self.parse_prefix(&bytes))
+        Ok(bytes)
     }
 
     pub(super) fn parse_prefix(&self, bytes: &[u8]) -> Option<RecordPrefix> {

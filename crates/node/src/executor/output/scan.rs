@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use cistern_ledger::{CHECKPOINT_INTERVAL, ChainCursor, ChainVerifier, Header, RecordPrefix};
+use cistern_ledger::{CHECKPOINT_INTERVAL, Certificate, ChainCursor, ChainVerifier, Header, RecordPrefix};
 use rayon::prelude::*;
 
 use super::OutputFault;
@@ -239,14 +239,15 @@ impl Scanner {
             let end_offset = self.position.offset + get_record_bytes(prefix);
             let child = self.reader.read_prefix(end_offset)?;
             let has_child = child.is_some_and(|child| child.header.parent_id == prefix.header.id);
-            // The record is well-formed, so it has a false certificate or is a block of another chain.
+            // The record is well-formed, so it has a false certificate, or a false part that its id does not
+            // cover, or is a block of another chain.
             if end_offset == self.reader.file_bytes || has_child {
                 // Nothing vouches for the header of a last record, unless its certificate does.
                 let is_vouched =
                     has_child || prefix.certificate.is_some() && self.is_valid_prefix(cursor, prefix);
                 let has_same_length =
                     matches!(&plan, RepairPlan::Found(repairs) if repairs[0].get_end().offset == end_offset);
-                return Ok(if has_same_length && (prefix.header == *header || !is_vouched) {
+                return Ok(if has_same_length && (prefix.header.id == header.id || !is_vouched) {
                     plan
                 } else {
                     RepairPlan::Impossible
@@ -272,7 +273,22 @@ impl Scanner {
             && self.reader.ledger.verify_body(header, &body).is_ok())
     }
 
-    /// Lays true records over the damaged region, with all stored certificates or only the required ones. They fit
+    /// Returns the valid certificate that follows the damaged `header` at `offset`. Nodes drop unscheduled certificates,
+    /// and may have another of a different length.
+    fn read_intact_certificate(
+        &self,
+        offset: u64,
+        cursor: &ChainCursor,
+        header: &Header,
+    ) -> Result<Option<Certificate>, OutputFault> {
+        let prefix = self.reader.read_prefix_with_header(offset, header)?;
+        let is_valid =
+            |prefix: &RecordPrefix| prefix.header == *header && self.is_valid_prefix(cursor.clone(), prefix);
+        Ok(prefix.filter(is_valid).and_then(|prefix| prefix.certificate))
+    }
+
+    /// Lays true records over the damaged region, with its intact certificates, and else all stored ones or only the
+    /// required ones. They fit
     /// if they end at a true header, or cover the end of the file and contradict none of its prefixes, other than
     /// those that this node wrote before a true certificate or body, or that have no body and differ in a few bytes.
     fn fit_records(&self, context: &Context, has_all_certificates: bool) -> Result<RepairPlan, OutputFault> {
@@ -281,6 +297,7 @@ impl Scanner {
         let heights = position.height..max_end_height.min(context.get_intact_next_height());
         let (mut certificates, mut page_end_height) = (Default::default(), heights.start);
         let (mut repairs, mut is_consistent) = (Vec::new(), true);
+        let mut cursor = context.store.read_cursor(heights.start)?;
         for header in context.store.read_headers(heights.clone())? {
             if header.height == page_end_height {
                 page_end_height = heights.end.min(header.height + context.get_page_header_count());
@@ -293,15 +310,15 @@ impl Scanner {
             }
             let is_required =
                 header.height.is_multiple_of(CHECKPOINT_INTERVAL) || ledger.get_handover(&header).is_some();
-            let certificate =
-                certificates.get(&header.height).filter(|_| has_all_certificates || is_required);
+            let intact_certificate = self.read_intact_certificate(position.offset, &cursor, &header)?;
+            cursor.advance(ledger, &header);
+            let certificate = (intact_certificate.as_ref())
+                .or(certificates.get(&header.height).filter(|_| has_all_certificates || is_required));
             let mut prefix = Vec::new();
             ledger.write_record_prefix(&header, certificate, &mut prefix);
             let actual_bytes = self.reader.read_bytes(position.offset, prefix.len() as u64)?;
             let is_intact_or_lost =
                 |(actual, expected): (&u8, &u8)| actual == expected || self.is_own_file && *actual == 0;
-            let has_certificate = certificate.is_some()
-                && actual_prefix.is_some_and(|prefix| prefix.certificate.as_ref() == certificate);
             let is_decayed = header.body_length == 0
                 && actual_bytes.len() == prefix.len()
                 && actual_bytes.iter().zip(&prefix).filter(|(actual, expected)| actual != expected).count()
@@ -310,7 +327,7 @@ impl Scanner {
                 && (has_header
                     || actual_bytes.iter().zip(&prefix).all(is_intact_or_lost)
                     || self.is_own_file
-                        && (has_certificate
+                        && (intact_certificate.is_some()
                             || is_decayed
                             || self.has_body(position.offset + prefix.len() as u64, &header)?));
             let repair = Repair { position, record_bytes: prefix.len() as u64 + header.body_length, prefix };

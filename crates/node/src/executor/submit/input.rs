@@ -30,7 +30,6 @@ pub(super) struct RecordInput<'a, Source> {
     total_bytes: u64,
     /// The height that the record at `record_offset` must have, unless it is the first.
     next_height: Option<u64>,
-    pub(super) has_uncertified_record: bool,
     /// The certificates read so far that are outside the schedule.
     pub(super) unscheduled_count: u64,
 }
@@ -46,7 +45,6 @@ impl<'a, Source: Read + Seek> RecordInput<'a, Source> {
             record_offset: 0,
             total_bytes,
             next_height: None,
-            has_uncertified_record: false,
             unscheduled_count: 0,
         })
     }
@@ -72,7 +70,6 @@ impl<'a, Source: Read + Seek> RecordInput<'a, Source> {
             if self.has_records() {
                 check_schedule(self.ledger, &record.prefix)?;
             }
-            self.has_uncertified_record |= !is_certified;
             self.unscheduled_count += u64::from(has_unscheduled_certificate(self.ledger, &record.prefix));
             prefix_bytes += record.prefix.byte_count;
             body_bytes += record.prefix.header.body_length;

@@ -119,17 +119,13 @@ pub(super) fn submit_blocks(context: &Context, mut source: impl Read + Seek) -> 
         // A decoder may store further bodies after the sync, and the ledger must not skip those.
         let synced_heights = context.store.get_raw_heights();
         context.finish_job(sync_bodies(&context.store, &heights))?;
-        // A failed sync in another thread drops unsynced headers too.
-        let damaged_heights = context.store.get_damaged_header_heights();
-        if let Some(damaged) = damaged_heights.overlapping(&heights).next().filter(|_| !heights.is_empty()) {
-            return Err(LocalError(format!("the headers of heights {damaged:?} are damaged")).into());
-        }
+        check_synced_headers(&context.store, &heights)?;
         Ok(find_needed_height(context, heights.end, &synced_heights))
     };
     match result {
-        Ok((heights, has_uncertified_record)) => {
+        Ok(heights) => {
             let next_height = confirm_heights(heights.clone())?;
-            context.finish_job(context.record_first_hand(heights, has_uncertified_record))?;
+            context.finish_job(context.record_first_hand(heights, false))?;
             context.store.clear_refused_write();
             Ok(next_height)
         }
@@ -137,6 +133,14 @@ pub(super) fn submit_blocks(context: &Context, mut source: impl Read + Seek) -> 
             Err(SubmitError::Gap { first_height, next_height: confirm_heights(first_height..first_height)? })
         }
         Err(error) => Err(error),
+    }
+}
+
+/// Call it after a sync. One that has failed in another thread drops unsynced headers.
+fn check_synced_headers(store: &Store, heights: &Range<u64>) -> Result<(), LocalError> {
+    match store.get_damaged_header_heights().overlapping(heights).next().filter(|_| !heights.is_empty()) {
+        Some(damaged) => Err(LocalError(format!("the headers of heights {damaged:?} are damaged"))),
+        None => Ok(()),
     }
 }
 
@@ -164,9 +168,8 @@ fn link_detached_records(
     Ok(())
 }
 
-/// Returns the heights of the records, which are not synced yet, and whether any has no certificate.
-/// The groups before an invalid one stay stored.
-fn store_records(context: &Context, source: impl Read + Seek) -> Result<(Range<u64>, bool), SubmitError> {
+/// Returns the heights of the records, which are not synced yet. The groups before an invalid one stay stored.
+fn store_records(context: &Context, source: impl Read + Seek) -> Result<Range<u64>, SubmitError> {
     let mut input = RecordInput::new(&*context.genesis.ledger, source)?;
     let (heights, has_staged) = run_with_writer(context, |writer| {
         let (mut heights, mut has_staged) = store_group(context, &mut input, writer)?;
@@ -180,7 +183,7 @@ fn store_records(context: &Context, source: impl Read + Seek) -> Result<(Range<u
         return Err(SubmitError::Gap { first_height: heights.start, next_height: 0 });
     }
     context.count_unscheduled(input.unscheduled_count);
-    Ok((heights, input.has_uncertified_record))
+    Ok(heights)
 }
 
 /// Returns the heights of the group, and whether some of its headers are only staged. Their bodies are not stored.
@@ -228,6 +231,12 @@ fn store_group(
     let epochs = find_epoch(heights.start)..find_epoch(heights.end - 1) + 1;
     store.unmark_epochs_saved(epochs).map_err(BlockError::from)?;
     store.forget_lost_certificates(heights.clone());
+    // A ledger continues after the last held body, also if this submission fails or is killed.
+    if !context.has_schedule() && records.iter().any(|record| record.prefix.certificate.is_none()) {
+        context.finish_job(store.sync())?;
+        check_synced_headers(store, &heights)?;
+        context.finish_job(context.record_first_hand(heights.clone(), true))?;
+    }
     store.scrub_bodies(heights.clone(), &context.pool).map_err(BlockError::from)?;
     let raw_heights = store.get_raw_heights();
     let unread_records = &records[bodies.len()..];
