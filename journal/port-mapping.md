@@ -8,6 +8,7 @@ Only dialable nodes count as holders, and 75 to 87% of home nodes cannot be dial
 | --- | --- |
 | `portmapper` 0.20, all three protocols in one crate | Rejected after reading its source. Its UPnP search is multicast, so any host of the link can pose as the gateway. It always uses the default route, starts with a random external port, and renews UPnP once an hour. |
 | `crab_nat` (PCP, NAT-PMP) and `igd-next` (UPnP) | Chosen. Each takes the gateway's address, and the renewal loop is 30 lines. |
+| `crab_nat`, and a UPnP client of 200 lines on `hyper` and `roxmltree` | Replaced it. `igd-next` 0.18 [takes any sender's response](bugs/ssdp_response_from_other_host.md), [has a fixed bound on XML](bugs/upnp_description_memory.md), and cannot [query one entry](bugs/exit_deletes_foreign_mapping.md). |
 
 A unicast search reaches miniupnpd. Routers that answer only multicast get no UPnP mapping; their share was not measured.
 

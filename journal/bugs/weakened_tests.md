@@ -7,6 +7,7 @@ A model that reviewed the history of the tests found these.
 | The fuzzer's lying host | Commits a7b552c and 3cdc585 took its 80 keys and its greed. | Both are in the `lying-host` cases, 14 of seeds 0 to 199. The `faults` cases are unchanged. |
 | `peers_that_were_overloaded_replace_dripping_ones` | It ran 3 seeds, and 2 of 12 failed. | It runs all 12, with the same limit. |
 | `utilization_and_queue_delay_are_those_of_linux` | The tolerance of 30 ms became 25% for all 30 values. | 30 ms again. One p90 is compared with Linux's range over eight runs. |
+| `node_at_its_monthly_upload_limit…` | Its lower bound fell from 15/16 of the limit to half. | 15/16 again, since [the transport has a quota](full_disk_resets_upload_limit.md). |
 | The `output-files` check | Every prefix got all certificates. | That is right, since a refusal for certificates would hide an accepted forgery. But no case required completing a file that lacks only certificates that no node has. One does now, and a refused file must be unchanged. |
 | `overload_keeps_the_uplink_full_and_the_latency_bounded` | Its p90 no longer includes the wait in the queue. | Replaced. The old figure needed refusals, which restarted the clock; by Little's law no server meets it without them. The whole wait is now bounded for every request: by 700 ms for a client below its share, no longer only at p90 (`overload_does_not_delay_clients_below_their_share`); by one round of the other clients plus 700 ms for a busy client with one request (`overload_delays_no_request_by_more_than_one_round_of_the_other_clients`); and by `overload_starves_no_request` for the rest. |
 | `short_queue_gives_a_client_half_of_its_share…` | Its queue no longer overflows. | Replaced by `overflowing_queues_leave_a_client_half_of_its_share…`: the same workload and bounds on the whole server, whose queues overflow by refusing the greedy clients. |

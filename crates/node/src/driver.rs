@@ -24,8 +24,8 @@ use crate::handle::{Command, NodeHandle, NodeStatus};
 use crate::manifests::ManifestProgress;
 use crate::seeds::resolve_seeds;
 use crate::stream_request::{MAX_READ_COUNT, StreamError, StreamRequest, check_readable};
-use crate::transport::Transport;
-use crate::upload_meter::UploadMeter;
+use crate::transport::{Transport, UploadQuota};
+use crate::upload_meter::{MAX_DATE_ERROR_MS, UploadMeter};
 use crate::wake_moderation::set_wake_interval;
 
 /// Unused pool memory is released after an interval in which the sockets carried few bytes. At that rate the
@@ -141,7 +141,10 @@ impl Driver {
         if let Some(job) = self.node.protocol.take_unsaved_address_book() {
             self.node.executor.run_job(job);
         }
-        self.node.upload_meter.iter_mut().for_each(|meter| meter.save_counts(&self.node.executor));
+        if let Some(meter) = &mut self.node.upload_meter {
+            meter.add_uploads(self.now, self.node.transport.get_counters().get_uploaded_bytes());
+            meter.create_final_record().save(&self.node.executor, drop);
+        }
         let Components { transport, executor, commands, store, mut reports, is_temporary, .. } = self.node;
         // Waiting handles and streams learn of the stop now, and not after the disk is synced.
         drop((commands, self.streams));
@@ -223,6 +226,12 @@ impl Driver {
             self.next_clock_check = self.now.monotonic + CLOCK_CHECK_INTERVAL;
             let max_error_ms = read_max_clock_error_ms(self.node.clock_offset_ms);
             batch.events.extend(max_error_ms.map(|max_error_ms| Event::ClockSynchronized { max_error_ms }));
+            if let Some(meter) = &mut self.node.upload_meter
+                && (max_error_ms.is_some_and(|error_ms| error_ms <= MAX_DATE_ERROR_MS)
+                    || self.node.protocol.is_time_shared_by_peers(self.now, MAX_DATE_ERROR_MS))
+            {
+                meter.confirm_time(self.now);
+            }
         }
         self.count_uploads();
         for event in batch.events {
@@ -312,6 +321,11 @@ impl Driver {
             Command::GetStatus(reply) => _ = reply.send(self.get_status()),
             Command::ListPeers(reply) => _ = reply.send(self.node.protocol.list_peers(self.now)),
             Command::SetMappedPort(port) => self.node.protocol.set_mapped_port(port),
+            Command::RecheckDialability => self.node.protocol.recheck_dialability(),
+            Command::FinishUploadSave(is_saved) => {
+                self.node.upload_meter.iter_mut().for_each(|meter| meter.finish_save(self.now, is_saved));
+                self.count_uploads();
+            }
             Command::TakeCoverageSnapshot(epochs, reply) => {
                 _ = reply.send(self.node.protocol.take_coverage_snapshot(epochs))
             }
@@ -379,7 +393,7 @@ impl Driver {
             stored_bytes: self.node.store.get_stored_bytes(),
             downloaded_bytes: counters.get_downloaded_bytes(),
             uploaded_bytes: counters.get_uploaded_bytes(),
-            monthly_uploaded_bytes: self.node.upload_meter.as_ref().map(|meter| meter.monthly_bytes),
+            monthly_uploaded_bytes: self.node.upload_meter.as_ref().map(|meter| meter.get_monthly_bytes()),
             monthly_upload_limit_bytes: self.node.upload_meter.as_ref().map(|meter| meter.limit_bytes),
             cached_bytes: self.node.handle.read_cache.as_ref().map_or(0, |cache| cache.count_bytes()),
             listen_address: self.node.handle.get_listen_address(),
@@ -429,17 +443,19 @@ impl Driver {
     fn count_uploads(&mut self) {
         let Some(meter) = &mut self.node.upload_meter else { return };
         let uploaded_bytes = self.node.transport.get_counters().get_uploaded_bytes();
-        if let Some(is_at_limit) = meter.update(self.now.unix_ms, uploaded_bytes) {
-            let state = if is_at_limit { "serves nothing, and counts as no holder" } else { "serves again" };
-            tracing::warn!(
-                meter.monthly_bytes,
-                meter.limit_bytes,
-                "by --monthly-upload-limit, the node {state}"
-            );
-            self.node.protocol.set_at_upload_limit(is_at_limit);
+        meter.add_uploads(self.now, uploaded_bytes);
+        let quota = meter.compute_quota(self.now);
+        if let Some(is_paused) = meter.review_state(quota) {
+            self.node.protocol.set_at_upload_limit(is_paused);
         }
-        if meter.is_save_due() {
-            meter.save_counts(&self.node.executor);
+        // A halted node learns of no further save.
+        let is_exempt = self.node.protocol.is_leaving() || self.halt.is_some();
+        self.node.transport.set_upload_quota(if is_exempt { UploadQuota::UNLIMITED } else { quota });
+        if let Some(record) = meter.start_save(self.now) {
+            let commands = self.node.handle.commands.clone();
+            record.save(&self.node.executor, move |is_saved| {
+                _ = commands.send(Command::FinishUploadSave(is_saved))
+            });
         }
     }
 

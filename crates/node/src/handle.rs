@@ -105,6 +105,9 @@ pub(crate) enum Command {
     GetStatus(oneshot::Sender<NodeStatus>),
     ListPeers(oneshot::Sender<Vec<PeerSummary>>),
     SetMappedPort(Option<u16>),
+    RecheckDialability,
+    /// Whether the save of the upload meter has succeeded.
+    FinishUploadSave(bool),
     TakeCoverageSnapshot(Range<u64>, oneshot::Sender<CoverageSnapshot>),
     RequestAudit(Option<u64>, oneshot::Sender<()>),
     SubmitBlocks(Box<dyn RecordSource>, oneshot::Sender<Result<u64, SubmitError>>),

@@ -125,7 +125,7 @@ pub mod internal {
     pub use crate::transport::hooks::{
         ByteStream, ConnectionHook, MessageHook, MessageSender, RemoteEndpoint, WrappedConnection,
     };
-    pub use crate::transport::{SocketLimits, TlsEndpoint, Transport, TransportConfig};
+    pub use crate::transport::{SocketLimits, TlsEndpoint, Transport, TransportConfig, UploadQuota};
 }
 
 #[cfg(doctest)]

@@ -77,8 +77,7 @@ impl Node {
     async fn open(config: NodeConfig, hooks: NodeHooks) -> Result<Self, NodeError> {
         config.validate()?;
         let (on_start, signers) = (hooks.on_start.clone(), config.manifest_signers.clone());
-        let mapped_seeds = (config.maps_port && config.advertise.is_none() && config.role != Role::Reader)
-            .then(|| config.seeds.clone());
+        let maps_port = config.maps_port && config.advertise.is_none() && config.role != Role::Reader;
         let is_cancelled = Arc::<AtomicBool>::default();
         let _guard = CancellationGuard(is_cancelled.clone());
         let components = spawn_blocking(move || create_components(config, hooks, &is_cancelled)).await??;
@@ -86,7 +85,7 @@ impl Node {
         let archive = components.executor.get_archive().map(|archive| archive as _);
         let signer = SignerThread::start(signers, &handle, &components.store, archive)?;
         let secret_key = components.store.get_identity_key();
-        let port_mapping = mapped_seeds.map(|seeds| maintain_mapping(handle.clone(), seeds, secret_key));
+        let port_mapping = maps_port.then(|| maintain_mapping(handle.clone(), secret_key));
         let port_mapping = OptionFuture::from(port_mapping.map(tokio::spawn));
         let task = tokio::spawn(async { tokio::join!(run_node(components, signer), port_mapping).0 });
         if let Some(on_start) = on_start {

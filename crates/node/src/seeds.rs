@@ -41,7 +41,7 @@ pub(crate) async fn resolve_seeds(seeds: Vec<String>) -> SeedResolution {
 }
 
 /// Returns the local address of the route to `address`. Connecting a UDP socket sends no packet.
-pub(crate) fn find_source_ip(address: SocketAddr) -> Option<IpAddr> {
+fn find_source_ip(address: SocketAddr) -> Option<IpAddr> {
     let wildcard_ip: IpAddr =
         if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
     let socket = UdpSocket::bind((wildcard_ip, 0)).ok()?;

@@ -5,8 +5,8 @@
 //! blobs/<name>   record: | bytes |
 //! ```
 //!
-//! Crash behavior: each file is replaced atomically. A damaged identity is drawn again. An unreadable one is
-//! preserved, and is used again by the first open that can read it.
+//! Crash behavior: each file is replaced atomically, except by `overwrite_blob`. A damaged identity is drawn again. An
+//! unreadable one is preserved, and is used again by the first open that can read it.
 
 use std::sync::Arc;
 
@@ -19,6 +19,8 @@ use crate::error::{
     map_io_error,
 };
 use crate::file_id::{FileId, FileKind};
+use crate::file_system::OpenMode;
+use crate::format::{self, FormatError};
 
 /// Half of the allowance that a data directory has for its identity and address book.
 const MAX_BLOB_BYTES: u64 = 512 << 10;
@@ -46,6 +48,16 @@ impl NodeStateStore {
         }
         let _guard = self.write_lock.lock();
         self.directory.write_record(&get_blob_id(name)?, &Bytes::copy_from_slice(bytes))
+    }
+
+    pub fn overwrite_blob(&self, name: &str, bytes: &[u8]) -> Result<()> {
+        let (id, _guard) = (get_blob_id(name)?, self.write_lock.lock());
+        self.directory.check_writable()?;
+        let payload = format::encode_value(&Bytes::copy_from_slice(bytes));
+        let file = self.directory.open_file(&id, OpenMode::ReadWrite)?;
+        let file = file.ok_or_else(|| self.directory.describe_damage(&id, FormatError::MissingFile))?;
+        file.write_bytes(0, &format::encode_record(&self.directory.get_preamble(&id), &payload))?;
+        file.sync_data()
     }
 
     pub fn read_blob(&self, name: &str) -> Result<Option<Vec<u8>>> {

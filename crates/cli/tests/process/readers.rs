@@ -160,7 +160,7 @@ fn node_at_its_monthly_upload_limit_serves_nothing_and_is_no_holder_also_after_a
     let mut source = start_limited(LIMIT_BYTES);
     wait_for_temporary_peer();
     let uploaded_bytes = get_byte_count(&source, "monthly_uploaded_bytes");
-    assert!((LIMIT_BYTES / 2..=LIMIT_BYTES).contains(&uploaded_bytes), "{uploaded_bytes}");
+    assert!((LIMIT_BYTES / 16 * 15..=LIMIT_BYTES).contains(&uploaded_bytes), "{uploaded_bytes}");
     source.stop(Signal::TERM);
 
     let _source = start_limited(10 * LIMIT_BYTES);

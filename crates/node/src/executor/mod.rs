@@ -196,8 +196,20 @@ impl Executor {
 
     /// Replaces a blob that the node can do without, so a failure is only logged.
     pub(crate) fn save_blob(&self, name: &'static str, bytes: Vec<u8>) {
+        self.save_state(name, move |store| store.write_blob(name, &bytes), drop);
+    }
+
+    /// Runs `save` after the earlier writes of state, and calls `reply` with whether it has succeeded.
+    pub(crate) fn save_state(
+        &self,
+        operation: &'static str,
+        save: impl FnOnce(&Store) -> Result<(), cistern_store::StoreError> + Send + 'static,
+        reply: impl FnOnce(bool) + Send + 'static,
+    ) {
         self.context.spawn_task(&self.state_worker, move |context| {
-            context.finish_background_task(name, context.store.write_blob(name, &bytes));
+            let result = save(&context.store);
+            reply(result.is_ok());
+            context.finish_background_task(operation, result);
         });
     }
 

@@ -1,6 +1,6 @@
 //! One request for a mapping, by each protocol in turn.
 
-use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::num::NonZeroU16;
 use std::time::{Duration, Instant};
 
@@ -8,14 +8,15 @@ use crab_nat::pcp::BaseMapRequest;
 use crab_nat::{
     InternetProtocol, PortMapping, PortMappingOptions, PortMappingType, TimeoutConfig, natpmp, pcp,
 };
-use igd_next::aio::tokio::{Tokio, search_gateway};
-use igd_next::{AddPortError, PortMappingProtocol, SearchOptions};
 
-type Error = Box<dyn std::error::Error + Send + Sync>;
+use super::{Error, upnp};
 
 const LIFETIME_S: u32 = crab_nat::RECOMMENDED_MAPPING_LIFETIME_SECONDS;
+/// A shorter lease would need a stream of renewals, and one of 0 s is no mapping.
+const MIN_LIFETIME_S: u32 = 4;
+/// A UPnP router may shorten a lease without notice.
+const MAX_UPNP_RENEWAL_INTERVAL: Duration = Duration::from_secs(600);
 const SSDP_PORT: u16 = 1900;
-const DESCRIPTION: &str = "Cistern";
 const NONCE_CONTEXT: &str = "cistern PCP nonce v1";
 
 /// The schedule of RFC 6886, also for PCP, whose own waits 45 s for a gateway that drops its requests.
@@ -23,7 +24,7 @@ const TIMEOUTS: TimeoutConfig =
     TimeoutConfig { initial_timeout: Duration::from_millis(250), max_retries: 2, max_retry_timeout: None };
 
 /// A router, and the address behind it that a mapping leads to.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Gateway {
     pub(super) ip: Ipv4Addr,
     pub(super) local_address: SocketAddrV4,
@@ -39,7 +40,7 @@ pub(super) struct Mapping {
 enum Lease {
     /// By PCP or NAT-PMP.
     Udp(PortMapping),
-    Upnp(Box<igd_next::aio::Gateway<Tokio>>),
+    Upnp(upnp::Device),
 }
 
 impl Gateway {
@@ -60,49 +61,54 @@ impl Gateway {
         let nonce = std::array::from_fn(|index| u32::from_le_bytes(digest.as_chunks().0[index]));
         let local_ip = (*self.local_address.ip()).into();
         let request = BaseMapRequest::new(self.ip.into(), local_ip, InternetProtocol::Tcp, internal_port);
-        let pcp_error = match pcp::port_mapping(request, Some(nonce), None, options).await {
-            Ok(lease) => return Ok(lease.into()),
+        let result = pcp::port_mapping(request, Some(nonce), None, options).await;
+        let pcp_error = match result.map_err(Error::from).and_then(Mapping::try_from) {
+            Ok(mapping) => return Ok(mapping),
             Err(error) => error,
         };
-        let pmp_error =
-            match natpmp::port_mapping(self.ip.into(), InternetProtocol::Tcp, internal_port, options).await {
-                Ok(lease) => return Ok(lease.into()),
-                Err(error) => error,
-            };
-        let result = self.request_upnp_mapping(external_port).await;
+        let result =
+            natpmp::port_mapping(self.ip.into(), InternetProtocol::Tcp, internal_port, options).await;
+        let pmp_error = match result.map_err(Error::from).and_then(Mapping::try_from) {
+            Ok(mapping) => return Ok(mapping),
+            Err(error) => error,
+        };
+        // The same ports after a crash, so that permanent entries do not accumulate in the router.
+        let fallback_ports = nonce.map(|value| 0x8000 | value as u16);
+        let result = self.request_upnp_mapping(external_port, fallback_ports).await;
         result.map_err(|error| format!("PCP: {pcp_error}; NAT-PMP: {pmp_error}; UPnP: {error}"))
     }
 
-    /// The search is unicast, since a multicast one would let any host of the link answer.
-    async fn request_upnp_mapping(self, mut external_port: u16) -> Result<Mapping, Error> {
-        let mut options = SearchOptions::default();
-        options.broadcast_address = (self.ip, SSDP_PORT).into();
-        let (device, address) = (search_gateway(options).await?, SocketAddr::V4(self.local_address));
-        let add_port = |lifetime_s| {
-            device.add_port(PortMappingProtocol::TCP, external_port, address, lifetime_s, DESCRIPTION)
-        };
-        match add_port(LIFETIME_S).await {
-            Err(AddPortError::OnlyPermanentLeasesSupported) => add_port(0).await?,
-            Err(AddPortError::PortInUse) => {
-                external_port =
-                    device.add_any_port(PortMappingProtocol::TCP, address, LIFETIME_S, DESCRIPTION).await?;
-            }
-            result => result?,
-        }
+    async fn request_upnp_mapping(self, port: u16, fallback_ports: [u16; 3]) -> Result<Mapping, Error> {
+        let device =
+            upnp::Device::discover(SocketAddrV4::new(self.ip, SSDP_PORT), self.local_address).await?;
+        let mut ports = vec![port];
+        ports.extend(
+            [self.local_address.port()].into_iter().chain(fallback_ports).filter(|&other| other != port),
+        );
+        let external_port = device.add_first_free_port(&ports, LIFETIME_S).await?;
         let lifetime = Duration::from_secs(LIFETIME_S.into());
-        Ok(Mapping { external_port, granted_at: Instant::now(), lifetime, lease: Lease::Upnp(device.into()) })
+        Ok(Mapping { external_port, granted_at: Instant::now(), lifetime, lease: Lease::Upnp(device) })
     }
 }
 
-impl From<PortMapping> for Mapping {
-    fn from(lease: PortMapping) -> Self {
-        Self {
+impl TryFrom<PortMapping> for Mapping {
+    type Error = Error;
+
+    fn try_from(lease: PortMapping) -> Result<Self, Error> {
+        Ok(Self {
             external_port: lease.external_port().get(),
             granted_at: Instant::now(),
-            lifetime: Duration::from_secs(lease.lifetime().into()),
+            lifetime: check_lifetime(lease.lifetime())?,
             lease: Lease::Udp(lease),
-        }
+        })
     }
+}
+
+fn check_lifetime(lifetime_s: u32) -> Result<Duration, Error> {
+    if lifetime_s < MIN_LIFETIME_S {
+        return Err(format!("the granted lifetime of {lifetime_s} s is below {MIN_LIFETIME_S} s").into());
+    }
+    Ok(Duration::from_secs(lifetime_s.into()))
 }
 
 impl Mapping {
@@ -114,12 +120,29 @@ impl Mapping {
         }
     }
 
+    /// Whether the router shows that the mapping needs no renewal yet. PCP and NAT-PMP have no such query.
+    pub(super) async fn is_current(&self) -> bool {
+        let Lease::Upnp(device) = &self.lease else { return false };
+        self.granted_at.elapsed() < MAX_UPNP_RENEWAL_INTERVAL
+            && device.query_owner(self.external_port).await == Some(upnp::Owner::ThisNode)
+    }
+
     pub(super) async fn remove(self) -> Result<(), Error> {
         match self.lease {
             Lease::Udp(lease) => Ok(lease.try_drop().await.map_err(|(error, _)| error)?),
-            Lease::Upnp(device) => {
-                Ok(device.remove_port(PortMappingProtocol::TCP, self.external_port).await?)
-            }
+            Lease::Upnp(device) => device.remove_port(self.external_port, LIFETIME_S).await,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lifetime_that_needs_a_stream_of_renewals_is_no_mapping() {
+        assert!(check_lifetime(0).unwrap_err().to_string().contains("lifetime of 0 s"));
+        assert!(check_lifetime(1).is_err());
+        assert_eq!(check_lifetime(120).unwrap(), Duration::from_secs(120));
     }
 }

@@ -4,119 +4,181 @@
 //! address translation. So a node with a public address, or with only local peers, sends nothing.
 
 mod gateway;
+mod route;
+mod upnp;
 
-use std::net::{IpAddr, SocketAddr, SocketAddrV4};
-use std::time::Duration;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::time::{Duration, Instant};
 
 use cistern_protocol::peers::{Direction, PeerSummary, Scope};
-use procfs::net::RouteEntry;
 use tokio::time::{sleep, timeout};
 
 use self::gateway::{Gateway, Mapping};
+use self::route::{Route, find_route};
 use crate::handle::{Command, NodeHandle};
-use crate::seeds::{find_source_ip, resolve_seeds};
+
+type Error = Box<dyn std::error::Error + Send + Sync>;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
-/// The longest time between two requests. A router that restarts forgets its mappings before they expire.
-const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(600);
+/// The longest time between two requests to a gateway that has granted no mapping.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(600);
+/// The longest time between two checks of a mapping. A router that restarts forgets its mappings before they expire.
+const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(30);
+/// The longest time between two checks of the route, which send no packet.
+const MAX_ROUTE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// How long the removal of the mapping may delay a shutdown.
 const REMOVAL_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Maps the listening port of `node` and renews that until the node stops, and then removes the mapping.
-pub(crate) async fn maintain_mapping(node: NodeHandle, seeds: Vec<String>, secret_key: [u8; 32]) {
-    let mut mapping = None;
-    tokio::select! {
-        () = node.commands.closed() => {}
-        () = renew_mapping(&node, seeds, secret_key, &mut mapping) => {}
-    }
-    if let Some(mapping) = mapping {
-        let result = timeout(REMOVAL_TIMEOUT, mapping.remove()).await;
-        tracing::debug!(?result, "requested the removal of the port mapping");
-    }
+/// A gateway, and the peer that has seen this node behind it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Translation {
+    gateway: Gateway,
+    peer_ip: Ipv4Addr,
 }
 
-async fn renew_mapping(
-    node: &NodeHandle,
-    seeds: Vec<String>,
+struct PortMapper {
+    node: NodeHandle,
     secret_key: [u8; 32],
-    current: &mut Option<Mapping>,
-) {
-    let (mut retry_delay, mut has_logged_failure) = (MIN_RETRY_DELAY, false);
-    let (mut gateway, mut external_port) = (None, node.listen_address.port());
-    loop {
-        gateway = find_gateway(node, &seeds).await.or(gateway);
-        if let Some(gateway) = gateway {
-            match gateway.request_mapping(external_port, secret_key).await {
-                Ok(mapping) => {
-                    external_port = mapping.external_port;
-                    if current.as_ref().is_none_or(|previous| previous.external_port != external_port) {
-                        tracing::info!(gateway = %gateway.ip, external_port, "mapped a port by {}", mapping.get_protocol_name());
-                    }
-                    _ = node.commands.send(Command::SetMappedPort(Some(external_port)));
-                    let interval = (mapping.lifetime / 2).clamp(MIN_RETRY_DELAY, MAX_REQUEST_INTERVAL);
-                    (*current, retry_delay, has_logged_failure) = (Some(mapping), MIN_RETRY_DELAY, false);
-                    sleep(interval).await;
-                    continue;
-                }
-                Err(error) if !std::mem::replace(&mut has_logged_failure, true) => {
-                    tracing::info!(gateway = %gateway.ip, ?error, "the gateway maps no port");
-                }
-                Err(_) => {}
+    /// The port of the last mapping, which peers may know.
+    external_port: u16,
+    current: Option<(Gateway, Mapping)>,
+}
+
+/// Maps the listening port of `node` and renews that until the node stops, and then removes the mapping.
+pub(crate) async fn maintain_mapping(node: NodeHandle, secret_key: [u8; 32]) {
+    let commands = node.commands.clone();
+    let mut mapper =
+        PortMapper { external_port: node.listen_address.port(), node, secret_key, current: None };
+    tokio::select! {
+        () = commands.closed() => {}
+        () = mapper.follow_gateways() => {}
+    }
+    mapper.remove_mapping().await;
+}
+
+impl PortMapper {
+    async fn follow_gateways(&mut self) {
+        loop {
+            let translation = self.wait_for_translation().await;
+            tokio::select! {
+                () = wait_for_route_change(translation) => {}
+                () = self.renew_mapping(translation.gateway) => {}
             }
+            self.remove_mapping().await;
         }
-        if current.take_if(|mapping| mapping.granted_at.elapsed() >= mapping.lifetime).is_some() {
-            _ = node.commands.send(Command::SetMappedPort(None));
+    }
+
+    async fn wait_for_translation(&self) -> Translation {
+        let mut delay = MIN_RETRY_DELAY;
+        loop {
+            let (peers, listen) =
+                (self.node.list_peers().await.unwrap_or_default(), self.node.listen_address);
+            if let Some(translation) =
+                peers.iter().find_map(|peer| find_translation(listen, peer, find_route))
+            {
+                return translation;
+            }
+            sleep(delay).await;
+            delay = (delay * 2).min(MAX_ROUTE_CHECK_INTERVAL);
         }
-        sleep(retry_delay).await;
-        retry_delay = (retry_delay * 2).min(MAX_REQUEST_INTERVAL);
+    }
+
+    async fn renew_mapping(&mut self, gateway: Gateway) {
+        let (mut failure_count, mut has_mapped) = (0, false);
+        loop {
+            let (started_at, result) = (Instant::now(), self.request_mapping(gateway).await);
+            if has_mapped && result.is_ok() != (failure_count == 0) {
+                _ = self.node.commands.send(Command::RecheckDialability);
+            }
+            let delay = match result {
+                Ok(lifetime) => {
+                    (failure_count, has_mapped) = (0, true);
+                    (lifetime / 2).min(MAX_CHECK_INTERVAL)
+                }
+                Err(error) => {
+                    if failure_count == 0 {
+                        tracing::info!(gateway = %gateway.ip, ?error, "the gateway maps no port");
+                    }
+                    if self
+                        .current
+                        .take_if(|(_, mapping)| mapping.granted_at + mapping.lifetime <= started_at)
+                        .is_some()
+                    {
+                        _ = self.node.commands.send(Command::SetMappedPort(None));
+                    }
+                    failure_count += 1;
+                    get_retry_delay(failure_count, has_mapped)
+                }
+            };
+            sleep(delay).await;
+        }
+    }
+
+    /// Returns the lifetime of the mapping.
+    async fn request_mapping(&mut self, gateway: Gateway) -> Result<Duration, String> {
+        if let Some((_, mapping)) = &self.current
+            && mapping.is_current().await
+        {
+            return Ok(mapping.lifetime);
+        }
+        let mapping = gateway.request_mapping(self.external_port, self.secret_key).await?;
+        let Mapping { external_port, lifetime, .. } = mapping;
+        if self.current.is_none() || self.external_port != external_port {
+            tracing::info!(gateway = %gateway.ip, external_port, "mapped a port by {}", mapping.get_protocol_name());
+        }
+        (self.external_port, self.current) = (external_port, Some((gateway, mapping)));
+        _ = self.node.commands.send(Command::SetMappedPort(Some(external_port)));
+        Ok(lifetime)
+    }
+
+    async fn remove_mapping(&mut self) {
+        let Some((gateway, mapping)) = self.current.take() else { return };
+        _ = self.node.commands.send(Command::SetMappedPort(None));
+        // After a move of this host, the gateway's address may belong to a stranger.
+        if find_route(gateway.ip) == Some(Route { source_ip: *gateway.local_address.ip(), gateway_ip: None })
+        {
+            let result = timeout(REMOVAL_TIMEOUT, mapping.remove()).await;
+            tracing::debug!(?result, "requested the removal of the port mapping");
+        }
     }
 }
 
-async fn find_gateway(node: &NodeHandle, seeds: &[String]) -> Option<Gateway> {
-    let peers = node.list_peers().await.ok()?;
-    let routes = procfs::net::route().ok()?;
-    let gateway = peers
-        .iter()
-        .find_map(|peer| select_gateway(node.listen_address, peer, find_source_ip(peer.address)?, &routes))?;
-    let seed_addresses = resolve_seeds(seeds.to_vec()).await.addresses;
-    seed_addresses
-        .iter()
-        .any(|address| Scope::from_ip(address.ip()) > Some(Scope::Loopback))
-        .then_some(gateway)
+/// A gateway that `has_mapped` a port before is probably restarting.
+fn get_retry_delay(failure_count: u32, has_mapped: bool) -> Duration {
+    let delay = MIN_RETRY_DELAY.saturating_mul(2_u32.saturating_pow(failure_count - 1));
+    delay.min(if has_mapped { MAX_CHECK_INTERVAL } else { MAX_RETRY_DELAY })
 }
 
-/// Returns the router that translates `source_ip`, the local address of the connection to `peer`, if one does.
-fn select_gateway(
+async fn wait_for_route_change(Translation { gateway, peer_ip }: Translation) {
+    let route = Route { source_ip: *gateway.local_address.ip(), gateway_ip: Some(gateway.ip) };
+    while find_route(peer_ip) == Some(route) {
+        sleep(MAX_ROUTE_CHECK_INTERVAL).await;
+    }
+}
+
+/// Returns the router that translates the local address of the connection to `peer`, if one does.
+fn find_translation(
     listen: SocketAddr,
     peer: &PeerSummary,
-    source_ip: IpAddr,
-    routes: &[RouteEntry],
-) -> Option<Gateway> {
-    let (IpAddr::V4(peer_ip), IpAddr::V4(local_ip)) = (peer.address.ip(), source_ip) else { return None };
-    let is_translated = peer.direction == Direction::Outbound
-        && peer_ip != local_ip
-        && Scope::from_ip(source_ip) == Some(Scope::Private)
+    find_route: impl Fn(Ipv4Addr) -> Option<Route>,
+) -> Option<Translation> {
+    let (IpAddr::V4(peer_ip), Direction::Outbound) = (peer.address.ip(), &peer.direction) else {
+        return None;
+    };
+    let Route { source_ip, gateway_ip } = find_route(peer_ip)?;
+    let gateway = Gateway { ip: gateway_ip?, local_address: SocketAddrV4::new(source_ip, listen.port()) };
+    let is_translated = peer_ip != source_ip
+        && Scope::from_ip(source_ip.into()) == Some(Scope::Private)
         && peer.observed_ip? != source_ip;
     let is_listening = listen.ip().is_unspecified() || listen.ip() == source_ip;
-    let matching_routes = routes.iter().filter(|route| peer_ip & route.mask == route.destination);
-    let route = matching_routes.min_by_key(|route| (!route.mask.to_bits(), route.metrics))?;
-    (is_translated && is_listening && !route.gateway.is_unspecified())
-        .then_some(Gateway { ip: route.gateway, local_address: SocketAddrV4::new(local_ip, listen.port()) })
+    (is_translated && is_listening).then_some(Translation { gateway, peer_ip })
 }
 
 #[cfg(test)]
 mod tests {
-    use procfs::FromBufRead;
-    use procfs::net::RouteEntries;
-
     use super::*;
 
-    /// A default route through 192.168.0.1, a second one with a higher metric, and the link 192.168.0.0/24.
-    const ROUTES: &str = "Iface Destination Gateway Flags RefCnt Use Metric Mask MTU Window IRTT
-        wlan0 00000000 FE00A8C0 0003 0 0 600 00000000 0 0 0
-        eth0 00000000 0100A8C0 0003 0 0 100 00000000 0 0 0
-        eth0 0000A8C0 00000000 0001 0 0 100 00FFFFFF 0 0 0";
-
+    /// The host has the link 192.168.0.0/24, and a default route through 192.168.0.1.
     fn select_gateway_ip(
         [listen_ip, peer_ip, source_ip, observed_ip]: [&str; 4],
         direction: &str,
@@ -125,10 +187,17 @@ mod tests {
             "key": "", "address": format!("{peer_ip}:7410"), "direction": direction, "observed_ip": observed_ip,
             "is_dialable": true, "is_temporary": false, "slice_epoch_count": 0, "connected_s": 0, "round_trip_ms": 0,
         }));
-        let routes = RouteEntries::from_buf_read(ROUTES.as_bytes()).unwrap().0;
+        let gateway_ip = (!peer_ip.starts_with("192.168.0.")).then_some(Ipv4Addr::new(192, 168, 0, 1));
+        let route = Route { source_ip: source_ip.parse().unwrap(), gateway_ip };
         let listen = SocketAddr::new(listen_ip.parse().unwrap(), 7410);
-        select_gateway(listen, &peer.unwrap(), source_ip.parse().unwrap(), &routes)
-            .map(|gateway| gateway.ip.to_string())
+        find_translation(listen, &peer.unwrap(), |_| Some(route)).map(|found| found.gateway.ip.to_string())
+    }
+
+    #[test]
+    fn gateway_that_has_mapped_a_port_is_retried_every_30_s() {
+        assert_eq!(get_retry_delay(1, true), MIN_RETRY_DELAY);
+        assert_eq!(get_retry_delay(100, true), Duration::from_secs(30));
+        assert_eq!(get_retry_delay(100, false), Duration::from_secs(600));
     }
 
     #[test]

@@ -155,7 +155,6 @@ impl Connection {
         let linger = async move {
             let _receive_buffer = receive_buffer;
             stream.write_all(&final_records).await?;
-            counters.add_uploaded(final_records.len());
             stream.shutdown().await?;
             // Closing a socket with unread bytes resets it, which discards the records not delivered yet.
             let (mut discarded, mut stream) = ([0; 4096], stream.take(max_discarded_bytes));

@@ -202,6 +202,7 @@ impl Connector {
         }
         ready!(self.accept_pause.poll_end(context));
         match ready!(self.listener.poll_accept(context)) {
+            Ok(_) if self.handshaker.counters.is_quota_used_up() => {}
             Ok((stream, address)) => {
                 if is_at_cap && let Some((_, oldest)) = self.inbound.pop_front() {
                     oldest.abort();

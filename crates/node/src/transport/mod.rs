@@ -40,7 +40,7 @@ use tokio::task::JoinSet;
 
 use self::connection::{Call, Connection};
 use self::connector::{Attempt, Connector};
-pub use self::counters::TrafficCounters;
+pub use self::counters::{TrafficCounters, UploadQuota};
 pub use self::descriptors::SocketLimits;
 use self::hooks::ConnectionHook;
 use self::io_threads::{FinishedTurn, IoThreads};
@@ -95,6 +95,8 @@ enum ConnectionError {
         "the peer has sent {0} bytes beyond its receive buffer, and the memory for such bytes is used up"
     )]
     UnrequestedBytes(u64),
+    #[error("the upload quota is used up")]
+    QuotaUsedUp,
     #[error(transparent)]
     Io(#[from] io::Error),
     #[error(transparent)]
@@ -132,6 +134,8 @@ pub struct Transport {
     connector: Connector,
     connections: FxHashMap<ConnectionId, Connection>,
     closing: JoinSet<()>,
+    /// The dials that wait for the upload quota. Failures would make the protocol forget their addresses.
+    deferred_dials: Vec<SocketAddr>,
     ready: Arc<ReadyQueue>,
     /// The connections that were given messages since the last poll. They write before any turn, so that a
     /// request does not wait for a round of reads.
@@ -154,6 +158,7 @@ impl Transport {
             connector: Connector::bind(config, counters.clone())?,
             connections: FxHashMap::default(),
             closing: JoinSet::new(),
+            deferred_dials: Vec::new(),
             ready: Arc::default(),
             unflushed: Vec::new(),
             queued_control_bytes: 0,
@@ -191,14 +196,29 @@ impl Transport {
         self.apply_call(id, Call::AddReservation(request_id, byte_count));
     }
 
+    /// Replaces the quota, and resumes what has waited for it.
+    pub fn set_upload_quota(&mut self, quota: UploadQuota) {
+        if self.shared.counters.set_quota(quota) {
+            self.connections.values_mut().for_each(|connection| connection.schedule_turn());
+        }
+        if !self.shared.counters.is_quota_used_up() {
+            std::mem::take(&mut self.deferred_dials).into_iter().for_each(|address| self.dial(address));
+        }
+    }
+
     /// Connects to `address`. [`Event::Connected`] or [`Event::DialFailed`] follows.
     pub fn dial(&mut self, address: SocketAddr) {
+        if self.shared.counters.is_quota_used_up() {
+            return self.deferred_dials.push(address);
+        }
         self.connector.dial(address, None, self.get_socket_count());
     }
 
     /// Connects to an introduced peer. [`Event::IntroducedOpened`] follows if that succeeds.
     pub fn open_introduced(&mut self, address: SocketAddr, method: OpenMethod) {
-        self.connector.dial(address, Some(method), self.get_socket_count());
+        if !self.shared.counters.is_quota_used_up() {
+            self.connector.dial(address, Some(method), self.get_socket_count());
+        }
     }
 
     /// Queues `message`, unless the connection has ended. [`Event::DataSent`] follows for data.

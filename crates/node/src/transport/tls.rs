@@ -118,6 +118,10 @@ impl TlsEndpoint {
     ) -> io::Result<Session> {
         let mut connection = self.create_connection(remote).map_err(io::Error::other)?;
         let mut received_bytes = 0;
+        // A dial may have started before the quota was used up.
+        if counters.is_quota_used_up() {
+            return Err(io::Error::other("the upload quota is used up"));
+        }
         write_records(&mut connection, stream, counters).await?;
         while connection.is_handshaking() {
             let record = read_record(stream, MAX_HANDSHAKE_BYTES - received_bytes).await?;

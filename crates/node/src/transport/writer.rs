@@ -131,7 +131,6 @@ impl Writer {
             Poll::Ready(Ok(written_bytes))
         };
         let written_bytes = ready!(written_bytes)?;
-        shared.counters.add_uploaded(written_bytes);
         if self.unwritten.is_empty() {
             self.unwritten.shrink_to_fit();
             self.unwritten_completions.drain(..).for_each(handle_completion);
@@ -142,10 +141,14 @@ impl Writer {
     /// Returns the last bytes of the connection: what must complete the records already sent, the queued
     /// control frames and TLS's close_notify. Queued payloads are dropped.
     pub(super) fn seal_final_records(mut self, shared: &mut SharedIo) -> Result<Vec<u8>, ConnectionError> {
+        if shared.counters.is_quota_used_up() {
+            return Err(ConnectionError::QuotaUsedUp);
+        }
         let output = &mut shared.ciphertext;
         let mut sealed_bytes = self.key.seal(APPLICATION_DATA_TYPE, &self.frames, output)?;
         sealed_bytes += self.key.seal(ALERT_TYPE, &CLOSE_NOTIFY_ALERT, &mut output[sealed_bytes..])?;
         self.unwritten.extend(&output[..sealed_bytes]);
+        shared.counters.add_uploaded(sealed_bytes);
         Ok(self.unwritten.into())
     }
 
@@ -155,19 +158,24 @@ impl Writer {
         context: &mut Context<'_>,
         shared: &mut SharedIo,
     ) -> Result<usize, ConnectionError> {
+        if shared.counters.is_quota_used_up() {
+            return Err(ConnectionError::QuotaUsedUp);
+        }
         let mut frames = std::mem::take(&mut self.frames);
         self.unwritten_control_bytes = frames.len();
         self.unwritten_completions.append(&mut self.frame_completions);
         let mut part: &[u8] = &[];
         let mut is_last_part = false;
         if let Some(queued) = self.payloads.front_mut()
+            && let allowed_bytes @ 1.. = shared.counters.count_allowed_payload_bytes()
             && self.pause.poll_end(context).is_ready()
         {
             if queued.sealed_bytes == 0 {
                 wire::encode_data_start(queued.id, queued.payload.len() as u64, &mut frames);
             }
             let rest = &queued.payload[queued.sealed_bytes..];
-            part = &rest[..rest.len().min(shared.upload_limit.clamp_to_turn(self.part_bytes))];
+            part = &rest
+                [..rest.len().min(shared.upload_limit.clamp_to_turn(self.part_bytes)).min(allowed_bytes)];
             if !part.is_empty() {
                 wire::encode_data_part_header(part.len() as u32, &mut frames);
             }
@@ -177,6 +185,7 @@ impl Writer {
         // The part starts a record of its own, so that it need not be copied next to the frames.
         let mut sealed_bytes = self.key.seal(APPLICATION_DATA_TYPE, &frames, &mut shared.ciphertext)?;
         sealed_bytes += self.key.seal(APPLICATION_DATA_TYPE, part, &mut shared.ciphertext[sealed_bytes..])?;
+        shared.counters.add_uploaded(sealed_bytes);
         shared.upload_limit.charge(sealed_bytes, &mut self.pause);
         if is_last_part {
             self.unwritten_completions.extend(self.payloads.pop_front().and_then(|queued| queued.completion));

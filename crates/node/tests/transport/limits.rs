@@ -4,7 +4,7 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use cistern_node::internal::{SocketLimits, TlsEndpoint, TransportConfig};
+use cistern_node::internal::{SocketLimits, TlsEndpoint, TransportConfig, UploadQuota};
 use cistern_protocol::peers::PeeringMessage;
 use cistern_protocol::{ConnectionId, Control, Event, Message};
 use futures_util::FutureExt;
@@ -184,4 +184,29 @@ async fn new_and_closing_connections_keep_the_download_limit() {
         assert!(read_bytes as f64 <= max_bytes, "{read_bytes} bytes were read, expected at most {max_bytes}");
         (0..100).for_each(|id| endpoint.transport.disconnect(ConnectionId(id)));
     }
+}
+
+#[tokio::test]
+async fn payloads_and_then_all_traffic_end_at_the_upload_quota() {
+    const PAYLOAD_BYTES: usize = 1 << 20;
+    const IDLE_TIME: Duration = Duration::from_millis(300);
+    let (mut client, mut server) = connect_pair(&create_config(2), &create_config(3)).await;
+    deliver_request(&mut client, &mut server, 1, PAYLOAD_BYTES as _).await;
+    server.transport.set_upload_quota(UploadQuota { payloads_end: 100_000, ..UploadQuota::UNLIMITED });
+    server.transport.send_message(CONNECTION, create_data(1, PAYLOAD_BYTES));
+    server.run_during(client.run_during(tokio::time::sleep(IDLE_TIME))).await;
+    assert!((100_000..101_000).contains(&server.transport.get_counters().get_uploaded_bytes()));
+    server.transport.set_upload_quota(UploadQuota::UNLIMITED);
+    assert_data(&server.run_during(client.receive_message()).await, 1, PAYLOAD_BYTES);
+
+    let total_bytes = server.transport.get_counters().get_uploaded_bytes();
+    server.transport.set_upload_quota(UploadQuota { payloads_end: total_bytes, traffic_end: total_bytes });
+    server.transport.send_message(CONNECTION, create_cancel(2));
+    server.run_during(client.expect_disconnection()).await;
+    server.transport.dial(client.get_address());
+    client.transport.dial(server.get_address());
+    assert!(matches!(server.run_during(client.receive_event()).await, Event::DialFailed { .. }));
+    assert_eq!(server.transport.get_counters().get_uploaded_bytes(), total_bytes);
+    server.transport.set_upload_quota(UploadQuota::UNLIMITED);
+    assert!(matches!(server.run_during(client.receive_event()).await, Event::Connected { .. }));
 }

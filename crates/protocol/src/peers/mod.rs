@@ -21,6 +21,7 @@ mod introductions;
 mod leaving;
 mod listing;
 mod maintenance;
+mod port_selection;
 mod reachability;
 mod refusals;
 mod scopes;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::config::PeeringConfig;
 use super::connections::Connection;
+use super::port_selection::PortSelection;
 use super::{Peering, send_message};
 use crate::address::{Scope, Subnet, canonicalize_address};
 use crate::wire::event::Actions;
@@ -16,8 +17,8 @@ use crate::witnesses::{Votes, draw_by_subnet};
 
 /// The failed dial-backs after which a node stops advertising its address.
 const FAILED_DIAL_BACK_LIMIT: u32 = 3;
-const MIN_DIAL_BACK_INTERVAL: Duration = Duration::from_secs(2);
-const MAX_DIAL_BACK_INTERVAL: Duration = Duration::from_secs(300);
+pub(super) const MIN_DIAL_BACK_INTERVAL: Duration = Duration::from_secs(2);
+pub(super) const MAX_DIAL_BACK_INTERVAL: Duration = Duration::from_secs(300);
 /// A dialable node asks for dial-backs again after this long with no inbound connection.
 const DIALABLE_LIFETIME: Duration = Duration::from_secs(900);
 
@@ -43,8 +44,7 @@ pub(super) struct Reachability {
     record: Option<PeerRecord>,
     /// The record for the peers of the other address family than that of `record`. No dial-back tests it.
     second_record: Option<PeerRecord>,
-    /// The external IPv4 port that the gateway forwards to the listening port.
-    pub mapped_port: Option<u16>,
+    pub ports: PortSelection,
     /// The local addresses of this host's routes to the seeds. They apply if peers may observe only a proxy.
     pub source_ips: Vec<IpAddr>,
     /// An observed address that peers could not dial, and that may thus belong to their proxy.
@@ -84,7 +84,7 @@ impl Reachability {
             is_advertising_forced: config.advertise.is_some(),
             record: None,
             second_record: None,
-            mapped_port: None,
+            ports: PortSelection::new(config.listen.map_or(0, |listen| listen.port())),
             source_ips: Vec::new(),
             failed_ip: None,
             retest_peer: None,
@@ -239,12 +239,12 @@ impl Reachability {
 
     /// A mapping leads to a specific listening address from the one that peers observe.
     fn get_fixed_address(&self) -> Option<SocketAddr> {
-        self.fixed_address.filter(|_| self.is_advertising_forced || self.mapped_port.is_none())
+        self.fixed_address.filter(|_| self.is_advertising_forced || self.ports.get_mapped_port().is_none())
     }
 
     /// The address at which peers that observe `ip` reach `listen`.
     fn get_external_address(&self, ip: IpAddr, listen: SocketAddr) -> SocketAddr {
-        SocketAddr::new(ip, self.mapped_port.filter(|_| ip.is_ipv4()).unwrap_or(listen.port()))
+        SocketAddr::new(ip, if ip.is_ipv4() { self.ports.get_selected_port() } else { listen.port() })
     }
 
     /// The addresses that peers are told to dial, at most one of each family.
@@ -253,6 +253,7 @@ impl Reachability {
     }
 
     pub(super) fn handle_dial_back_result(&mut self, id: ConnectionId, is_reached: bool) {
+        self.is_update_due |= self.ports.handle_result(id, is_reached);
         // A second connection does not show this, since that peer may also dial the substitute address.
         if self.retest_peer.take_if(|peer| *peer == id).is_some() && is_reached {
             (self.failed_ip, self.is_update_due) = (None, true);
@@ -340,6 +341,7 @@ impl Peering {
         } else if previous.is_none_or(|previous| previous.0 != address) {
             state.is_dialable = None;
             state.restart_dial_backs(now.monotonic);
+            state.ports.restart_tests();
             let mut inbound = self.connections.iter().filter(|(_, connection)| !connection.info.is_outbound);
             if inbound.any(|(_, connection)| state.is_record_observed(connection)) {
                 state.note_inbound(now.monotonic);
@@ -372,11 +374,16 @@ impl Peering {
 
     /// A new mapping may open a port whose dial-backs have failed, so they start again.
     pub(crate) fn set_mapped_port(&mut self, now: Now, port: Option<u16>) {
-        let state = &mut self.reachability;
-        if std::mem::replace(&mut state.mapped_port, port) != port {
-            state.is_update_due = true;
-            state.restart_dial_backs(now.monotonic);
+        if self.reachability.ports.get_mapped_port() != port {
+            self.reachability.ports.set_mapped_port(port, self.reachability.is_dialable == Some(true));
+            self.reachability.is_update_due = true;
+            self.recheck_dialability(now);
         }
+    }
+
+    pub(crate) fn recheck_dialability(&mut self, now: Now) {
+        self.reachability.restart_dial_backs(now.monotonic);
+        self.reachability.ports.restart_tests();
     }
 
     /// Asks one peer for a dial-back, at growing intervals, until an inbound connection arrives.
@@ -384,7 +391,11 @@ impl Peering {
     /// A dial-back goes to the address that the peer observes, so it tests the record only if that is the record's. If
     /// the peers observe another address, or the node has no record, that counts as a failure.
     pub(super) fn check_dialability(&mut self, now: Duration, actions: &mut Actions) {
-        if now < self.reachability.next_dial_back_at {
+        let has_two_ports = self.reachability.ports.has_two_ports()
+            && self.reachability.get_address().is_some_and(|address| address.is_ipv4());
+        let is_due = now >= self.reachability.next_dial_back_at;
+        let is_port_test_due = has_two_ports && self.reachability.ports.is_test_due(now);
+        if !is_due && !is_port_test_due {
             return;
         }
         let is_record_confirmed = self.is_record_confirmed(now);
@@ -411,9 +422,22 @@ impl Peering {
             && let Some(id) =
                 draw_by_subnet(observers, &mut self.random).into_iter().min_by_key(get_serving_time)
         {
-            send_message(actions, id, PeeringMessage::DialBack(address.port()));
+            // A result does not name its port, so a peer must not have requests for both.
+            if has_two_ports && get_serving_time(&id) > Some(now) {
+                return;
+            }
+            let port = if has_two_ports { state.ports.start_test(now) } else { address.port() };
+            send_message(actions, id, PeeringMessage::DialBack(port));
+            if address.is_ipv4() {
+                state.ports.note_request(id, port, |id| self.connections.get(id).is_some());
+            }
             if let Some(peer) = self.connections.get_mut(id).filter(|peer| now >= peer.serves_dial_back_at) {
                 peer.serves_dial_back_at = now + REACHABILITY_CHECK_INTERVAL;
+            }
+            if !is_due || port != address.port() {
+                state.dial_back_peers.remove(&id);
+                state.next_dial_back_at = state.next_dial_back_at.max(now + MIN_DIAL_BACK_INTERVAL);
+                return;
             }
             state.dial_back_peers.retain(|id| self.connections.get(*id).is_some());
             state.dial_back_peers.insert(id);
@@ -423,7 +447,8 @@ impl Peering {
             if let Some(port) = &mut state.unconfirmed_port {
                 port.retry_at = now + REACHABILITY_CHECK_INTERVAL + MIN_DIAL_BACK_INTERVAL;
             }
-        } else if !is_ip_confirmed
+        } else if is_due
+            && !is_ip_confirmed
             && !is_record_confirmed
             && iter_outbound().any(|(_, connection)| {
                 state.record.is_none()

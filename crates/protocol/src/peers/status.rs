@@ -64,7 +64,7 @@ impl Peering {
             dropped_peers: self.dropped_peers.iter().cloned().collect(),
             advertised_address: self.reachability.get_record().map(|record| record.address),
             advertised_addresses: self.reachability.list_advertised_addresses(),
-            mapped_port: self.reachability.mapped_port,
+            mapped_port: self.reachability.ports.get_mapped_port(),
             is_dialable: self.reachability.get_reported_dialability(),
             last_seed_error: (self.unresolved_seeds.first().map(ToString::to_string)).or_else(|| {
                 self.last_seed_error.as_ref().map(|(address, cause)| format!("{address}: {cause}"))

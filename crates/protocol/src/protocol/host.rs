@@ -18,6 +18,23 @@ impl Protocol {
         self.peering.set_mapped_port(self.node.now, port);
     }
 
+    /// Asks for dial-backs again, since the gateway may have closed or reopened the port.
+    pub fn recheck_dialability(&mut self) {
+        self.peering.recheck_dialability(self.node.now);
+    }
+
+    /// Whether a drain overrides the upload limit.
+    pub fn is_leaving(&self) -> bool {
+        self.peering.is_leaving()
+    }
+
+    /// Whether most of the connected peers that have announced a time are within `max_error_ms` of `now`.
+    pub fn is_time_shared_by_peers(&self, now: Now, max_error_ms: u64) -> bool {
+        let times = self.fetcher.peers.iter().map(|(_, peer)| peer.announcement.clock_unix_ms);
+        let get_vote = |unix_ms: u64| if unix_ms.abs_diff(now.unix_ms) <= max_error_ms { 1 } else { -1 };
+        times.filter(|&unix_ms| unix_ms != 0).map(get_vote).sum::<i32>() > 0
+    }
+
     /// At its upload limit the node refuses every request, offers nothing, and asks its peers not to count it as a holder.
     pub fn set_at_upload_limit(&mut self, is_at_limit: bool) {
         self.peering.set_at_upload_limit(self.node.now, is_at_limit, &mut self.actions);

@@ -434,6 +434,12 @@ impl Store {
         self.node_state.write_blob(name, bytes)
     }
 
+    /// Overwrites the existing blob `name` in place and durably, so a power loss can damage it. Within its last disk block
+    /// this needs no free space, except on a copy-on-write file system.
+    pub fn overwrite_blob(&self, name: &str, bytes: &[u8]) -> Result<()> {
+        self.node_state.overwrite_blob(name, bytes)
+    }
+
     /// Returns the blob `name`, or `None` if there is none. A damaged blob is an error until it is replaced.
     pub fn read_blob(&self, name: &str) -> Result<Option<Vec<u8>>> {
         self.node_state.read_blob(name)

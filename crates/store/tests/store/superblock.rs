@@ -199,3 +199,15 @@ fn one_copy_survives_failed_updates_of_two_processes_and_a_power_loss() {
         }
     }
 }
+
+#[test]
+fn blob_is_overwritten_durably_on_a_full_disk() {
+    let (chain, file_system, _) = populate_directory();
+    let store = chain.open_store(&file_system);
+    store.write_blob("counts", &[1; 20]).unwrap();
+    file_system.set_faults(Faults { is_full: true, ..Default::default() });
+    store.write_blob("counts", &[2; 10]).unwrap_err();
+    store.overwrite_blob("counts", &[2; 10]).unwrap();
+    let store = chain.open_store(&file_system.copy_after_power_loss(0.0, 0));
+    assert_eq!(store.read_blob("counts").unwrap(), Some(vec![2; 10]));
+}

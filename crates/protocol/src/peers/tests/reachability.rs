@@ -343,3 +343,73 @@ fn book_of_a_short_run_supplies_peers_without_the_seed() {
     network.run_for_s(1);
     assert_eq!(network.nodes[restarted].peers.len(), 3);
 }
+
+const MAPPED_PORT: u16 = 40_000;
+
+/// Returns a network of IPv4 nodes, the last of which listens on port 7000 and can be dialed only at `open_port`.
+fn create_mapped_network(peer_count: u8, open_port: u16) -> Network {
+    let mut network = Network::default();
+    let get_address = |index, port| SocketAddr::from(([11, index, 0, 1], port));
+    for index in 0..peer_count {
+        network.add_custom_node(get_address(index, 7000), vec![get_address(0, 7000)], &[], |_| {});
+    }
+    let address = get_address(peer_count, open_port);
+    network.add_custom_node(address, vec![get_address(0, 7000)], &[], listen_on_wildcard);
+    network
+}
+
+fn get_advertised_port(network: &Network) -> Option<u16> {
+    get_status(network, network.nodes.len() - 1).advertised_address.map(|address| address.port())
+}
+
+fn map_port(network: &mut Network) {
+    network.call_node(network.nodes.len() - 1, |peering, now, _| {
+        peering.set_mapped_port(now, Some(MAPPED_PORT))
+    });
+}
+
+#[test]
+fn open_one_of_the_mapped_and_the_listening_port_is_advertised() {
+    for (peer_count, open_port) in [(1, 7000), (1, MAPPED_PORT), (5, 7000), (5, MAPPED_PORT)] {
+        for mapping_delay_ms in [0, 250, 400, 1100, 3000, 100_000] {
+            let mut network = create_mapped_network(peer_count, open_port);
+            network.run_until(std::time::Duration::from_millis(mapping_delay_ms), |_| false);
+            map_port(&mut network);
+            network.run_for_s(60);
+            let case = format!("{peer_count} peers, port {open_port}, mapped after {mapping_delay_ms} ms");
+            assert_eq!(get_status(&network, peer_count.into()).is_dialable, Some(true), "{case}");
+            let is_wrong = |network: &Network| get_advertised_port(network) != Some(open_port);
+            assert_eq!(network.run_until(std::time::Duration::from_secs(1000), is_wrong), None, "{case}");
+        }
+    }
+}
+
+#[test]
+fn mapping_and_false_failures_never_replace_an_open_listening_port() {
+    let mut network = create_mapped_network(5, 7000);
+    network.run_for_s(60);
+    map_port(&mut network);
+    for index in 0..2 {
+        network.nodes[index].rewrite = Some(Box::new(|message| {
+            if let PeeringMessage::DialBackResult(is_reached) = message {
+                *is_reached = false;
+            }
+        }));
+    }
+    let is_wrong = |network: &Network| get_advertised_port(network) != Some(7000);
+    assert_eq!(network.run_until(std::time::Duration::from_secs(3000), is_wrong), None);
+}
+
+#[test]
+fn recheck_finds_that_the_gateway_has_closed_and_reopened_the_port() {
+    let mut network = create_mapped_network(5, MAPPED_PORT);
+    map_port(&mut network);
+    network.run_for_s(60);
+    for is_open in [false, true] {
+        network.nodes[5].accepts_inbound = is_open;
+        network.call_node(5, |peering, now, _| peering.recheck_dialability(now));
+        network.run_for_s(60);
+        assert_eq!(get_status(&network, 5).is_dialable, Some(is_open));
+    }
+    assert_eq!(get_advertised_port(&network), Some(MAPPED_PORT));
+}
