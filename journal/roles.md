@@ -89,7 +89,7 @@ manifests it does so for every epoch**, and saves only the uploads. Reading or p
 
 It is ready with the newest header, and while at most the two newest slices are missing. It acts as a full node, which `acting_role` in
 the status shows, while it knows fewer than `min_saved_slices` addresses, or most of its peers keep the third newest epoch unsaved. Other
-storage nodes count against that, [unless the holders are too few](bugs/storage_peers_leave_raw_majority.md). One offer suffices
+storage nodes count against that, [unless a census finds the holders too few](bugs/one_raw_offer_changes_storage_role.md). One offer suffices
 [once its own dials show that epoch unsaved](undialable-votes.md#the-storage-role).
 
 ## As built: limiting traffic

@@ -48,7 +48,8 @@ pub(crate) fn open_reader_directory(path: &Path, genesis: &Genesis) -> Result<St
     Ok(store)
 }
 
-fn has_reader_mark(store: &Store) -> bool {
+/// Returns whether only a reader has stored bodies in `store`.
+pub fn has_reader_mark(store: &Store) -> bool {
     store.read_blob(READER_BLOB).is_ok_and(|bytes| bytes.is_some_and(|bytes| !bytes.is_empty()))
 }
 

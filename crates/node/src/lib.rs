@@ -106,7 +106,7 @@ pub const VERSION: &str = env!("CARGO_PKG_VERSION");
 /// What this workspace's commands, test network, benchmarks and tests need. It may change in any release.
 #[doc(hidden)]
 pub mod internal {
-    pub use crate::directory::{check_not_halted, record_detached_directory};
+    pub use crate::directory::{check_not_halted, has_reader_mark, record_detached_directory};
     pub use crate::epoch_collector::{EpochCollector, RawEpoch};
     pub use crate::executor::{
         Executor, ExecutorOptions, Report, create_channel_sink, load_stored_state, open_output,

@@ -219,7 +219,7 @@ impl Monitor {
             && status.unverified_output_bytes == 0;
         match self.until_height {
             None => status.ready && status.delivered_height >= self.min_height && is_complete,
-            Some(_) => status.delivered_height.min(status.held_height) >= self.until_height && is_complete,
+            Some(_) => get_rebuilt_height(status) >= self.until_height && is_complete,
         }
     }
 
@@ -248,7 +248,7 @@ impl Monitor {
             Some(timeout) => format!("timed out after {} s", timeout.as_secs()),
             None => format!("no progress for {} s", STALL_TIMEOUT.as_secs()),
         }];
-        let next_height = status.delivered_height.min(status.held_height).map_or(0, |height| height + 1);
+        let next_height = get_rebuilt_height(status).map_or(0, |height| height + 1);
         if let Some(height) = status.unavailable_height {
             causes.push(format!("the first unavailable height is {height}"));
         } else if self.until_height.is_some() || status.header_height.is_none_or(|tip| tip >= next_height) {
@@ -277,6 +277,14 @@ impl Monitor {
             causes.push(format!("no answer from {}", self.seeds.join(", ")));
         }
         causes.join("; ")
+    }
+}
+
+/// The last height that is both delivered and held. A reader holds none.
+fn get_rebuilt_height(status: &Status) -> Option<u64> {
+    match status.role {
+        Role::Reader => status.delivered_height,
+        Role::Full | Role::Storage => status.delivered_height.min(status.held_height),
     }
 }
 

@@ -38,7 +38,12 @@ pub(crate) fn verify_data(options: VerifyOptions, progress_bars: &MultiProgress)
             bail!("data directory {} is locked by another process; stop the node first", directory.display());
         }
         let store = Store::open_read_only(directory, &genesis)?;
-        (store.check_integrity()?, store.get_epoch_count())
+        let mut report = store.check_integrity()?;
+        // A reader keeps no slice.
+        if cistern_node::internal::has_reader_mark(&store) {
+            report.missing_slice_epochs.clear();
+        }
+        (report, store.get_epoch_count())
     };
     write_report(&format_report(&report, epoch_count))?;
     cistern_node::internal::check_not_halted(&Store::open_read_only(directory, &genesis)?)?;

@@ -186,3 +186,82 @@ fn node_uses_15_16_of_a_large_monthly_upload_limit() {
     let uploaded_bytes = get_byte_count(&source, "monthly_uploaded_bytes");
     assert!((LIMIT_BYTES / 16 * 15..=LIMIT_BYTES).contains(&uploaded_bytes), "{uploaded_bytes}");
 }
+
+#[test]
+fn reader_rebuild_ends_at_until_height() {
+    let workspace = Workspace::new(BLOCK_COUNT);
+    let source = start_source(&workspace, BLOCK_COUNT, "");
+    for heights in [10..20, 270..280] {
+        let (from, until) = (heights.start, heights.end - 1);
+        let arguments = format!(
+            "rebuild --role reader --data-dir reader --peer {} --output {from}.blocks --from-height {from} \
+             --until-height {until} --timeout-s 20",
+            source.listen_address
+        );
+        run_expecting(&mut workspace.create_node_command(&arguments), 0, "");
+        workspace.chain.assert_stream(&workspace.read_file(&format!("{from}.blocks")), heights);
+    }
+}
+
+#[test]
+fn ready_node_never_refuses_a_read_of_the_next_block() {
+    // A node is ready only with one of the newest blocks, so each round has few arrivals.
+    let heights = 115..127;
+    for _ in 0..10 {
+        let workspace = Workspace::new(heights.end);
+        let node = &start_source(&workspace, heights.start, "");
+        node.wait_for_status(|status| status["ready"] == true);
+        let poll_blocks = |path: &str| {
+            let mut height = heights.start;
+            while height < heights.end {
+                let status = node.send_request("GET", &format!("{path}{height}"), &[], ()).status();
+                assert!(matches!(status.as_u16(), 200 | 404), "{path}{height}: {status}");
+                height += u64::from(status == 200);
+            }
+        };
+        std::thread::scope(|scope| {
+            for path in ["/v1/headers/", "/v1/blocks/", "/v1/blocks?from="].repeat(2) {
+                scope.spawn(|| poll_blocks(path));
+            }
+            for height in heights.clone() {
+                assert_eq!(node.post_blocks(workspace.chain.encode_certified_record(height)).0, 200);
+            }
+        });
+    }
+}
+
+#[test]
+fn verify_expects_no_slice_in_the_directory_of_a_reader() {
+    let workspace = Workspace::new(BLOCK_COUNT);
+    let source = start_source(&workspace, BLOCK_COUNT, "");
+    start_reader(&workspace, &source, "").stop(Signal::TERM);
+    let arguments = "verify --genesis genesis.toml --data-dir reader";
+    assert!(!run_command(&workspace, arguments, 0, "").contains("missing"));
+    // Another role needs the slices.
+    RunningNode::start(workspace.create_node_command("node --data-dir reader")).stop(Signal::TERM);
+    run_command(&workspace, arguments, 1, "lacks the slices of 2 sealed epochs");
+}
+
+#[test]
+fn reader_ends_the_report_of_lost_bodies_and_certificates_without_a_read() {
+    let workspace = Workspace::new(BLOCK_COUNT);
+    let source = start_source(&workspace, BLOCK_COUNT, "");
+    let mut reader = start_reader(&workspace, &source, "");
+    let records = reader.get_bytes("/v1/blocks?from=0");
+    reader.stop(Signal::TERM);
+    let paths = ["reader/raw", "reader/headers"].into_iter().flat_map(|directory| {
+        fs::read_dir(workspace.get_path(directory)).into_iter().flatten().map(|entry| entry.unwrap().path())
+    });
+    let paths = Vec::from_iter(paths.filter(|path| {
+        path.extension().is_some_and(|extension| extension == "certificates")
+            || path.ends_with("raw/0000000002.log")
+    }));
+    assert!(paths.len() >= 2, "{paths:?}");
+    paths.into_iter().for_each(|path| fs::remove_file(path).unwrap());
+
+    let mut reader = start_reader(&workspace, &source, "");
+    reader.wait_for_status(|status| status["ready"] == true && status["local_error"].is_null());
+    reader.stop(Signal::TERM);
+    run_command(&workspace, "verify --genesis genesis.toml --data-dir reader", 0, "");
+    assert!(start_reader(&workspace, &source, "").get_bytes("/v1/blocks?from=0") == records);
+}

@@ -6,7 +6,7 @@ use axum::extract::{Path, State};
 use serde_json::{Value, json};
 
 use super::error::ApiError;
-use super::read::convert_error;
+use super::read::run_read;
 use crate::handle::NodeHandle;
 
 pub(super) async fn get_header(
@@ -14,7 +14,7 @@ pub(super) async fn get_header(
     height: Result<Path<u64>, PathRejection>,
 ) -> Result<Json<Value>, ApiError> {
     let height = super::heights::parse_height(&node, height?.0)?;
-    let header = convert_error(&node, node.read_header(height).await).await?;
+    let header = run_read(&node, || node.read_header(height)).await?;
     Ok(Json(json!({
         "height": header.height,
         "id": header.id.to_string(),

@@ -1,5 +1,6 @@
 //! `GET /v1/blocks/{height}`, its proof, and `GET /v1/blocks`.
 
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use axum::body::Body;
@@ -20,6 +21,7 @@ use super::connections::{Connection, ConnectionGuard};
 use super::error::{ApiError, check_range_order};
 use super::heights::parse_height;
 use crate::handle::NodeHandle;
+use crate::handle::block_stream::BlockStream;
 use crate::handle::single_read::{LoadedRecord, STREAM_STALL_TIME};
 use crate::stream_request::StreamError;
 
@@ -42,27 +44,28 @@ pub(super) struct StreamQuery {
     follow: bool,
 }
 
-/// Only a node that has been ready declares a block absent. Any other may be catching up on a replaced or outdated disk.
-pub(super) async fn convert_error<T>(
-    node: &NodeHandle,
-    result: Result<T, StreamError>,
-) -> Result<T, ApiError> {
-    let error = match result {
-        Ok(value) => return Ok(value),
-        Err(error) => error,
-    };
-    let StreamError::AboveTip { height, next_height } = error else {
-        return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, error));
-    };
-    // The block may have arrived between `result` and the readiness.
-    let is_absent = node.has_caught_up().await?
-        && matches!(node.load_body_info(height).await, Err(StreamError::AboveTip { .. }));
-    let error = if is_absent {
-        ApiError::new(StatusCode::NOT_FOUND, error)
-    } else {
-        ApiError::new(StatusCode::SERVICE_UNAVAILABLE, format!("the node is not ready, and {error}"))
-    };
-    Err(error.with_next_height(next_height))
+/// Runs `read`. Only a node that was ready before it declares a block absent. Any other may be catching up on a replaced
+/// or outdated disk.
+pub(super) async fn run_read<T, Read>(node: &NodeHandle, read: impl Fn() -> Read) -> Result<T, ApiError>
+where
+    Read: Future<Output = Result<T, StreamError>>,
+{
+    let mut has_caught_up = node.has_been_ready.load(Ordering::Relaxed);
+    let mut result = read().await;
+    if !has_caught_up && matches!(result, Err(StreamError::AboveTip { .. })) && node.has_caught_up().await? {
+        // The block may have arrived between `result` and the readiness.
+        (has_caught_up, result) = (true, read().await);
+    }
+    result.map_err(|error| match error {
+        StreamError::AboveTip { next_height, .. } if has_caught_up => {
+            ApiError::new(StatusCode::NOT_FOUND, error).with_next_height(next_height)
+        }
+        StreamError::AboveTip { next_height, .. } => {
+            ApiError::new(StatusCode::SERVICE_UNAVAILABLE, format!("the node is not ready, and {error}"))
+                .with_next_height(next_height)
+        }
+        error => ApiError::new(StatusCode::SERVICE_UNAVAILABLE, error),
+    })
 }
 
 /// A request for the block at the `{height}` of its path, with its record loaded.
@@ -79,7 +82,7 @@ impl FromRequestParts<NodeHandle> for RecordRequest {
         let height = parse_height(node, Path::from_request_parts(parts, node).await?.0)?;
         let connection: Connection = parts.extensions.get().cloned().expect("serve_connection adds it");
         let guard = connection.create_reader_guard()?;
-        let record = convert_error(node, LoadedRecord::load(node.clone(), height).await).await?;
+        let record = run_read(node, || LoadedRecord::load(node.clone(), height)).await?;
         Ok(Self { record, connection, _guard: guard })
     }
 }
@@ -139,7 +142,7 @@ pub(super) async fn stream_blocks(
         && until > from
         && node.load_body_info(until).await.is_ok_and(|info| !info.is_stored)
     {
-        convert_error(&node, node.load_body_info(from).await).await?;
+        run_read(&node, || node.load_body_info(from)).await?;
         let body = spawn_body(async move |sender| {
             let _guard = guard;
             for height in from..=until {
@@ -152,7 +155,7 @@ pub(super) async fn stream_blocks(
     }
     if until == Some(from) {
         if !follow {
-            convert_error(&node, node.load_body_info(from).await).await?;
+            run_read(&node, || node.load_body_info(from)).await?;
         }
         let body = spawn_body(async move |sender| {
             let record = LoadedRecord::wait_for_record(node, from).await?;
@@ -161,15 +164,7 @@ pub(super) async fn stream_blocks(
         });
         return Ok((STREAM_HEADERS, body));
     }
-    let result = match node.open_stream(from, until, follow).await {
-        Err(StreamError::LimitReached { .. }) => {
-            node.read_limits.stream_contention.notify_waiters();
-            sleep(STREAM_CLOSE_TIME).await;
-            node.open_stream(from, until, follow).await
-        }
-        result => result,
-    };
-    let mut pieces = convert_error(&node, result).await?;
+    let mut pieces = run_read(&node, || open_stream(&node, from, until, follow)).await?;
     let body = spawn_body(async move |sender| {
         let (_guard, contention) = (guard, &node.read_limits.stream_contention);
         loop {
@@ -186,6 +181,23 @@ pub(super) async fn stream_blocks(
         }
     });
     Ok((STREAM_HEADERS, body))
+}
+
+/// At the limit on streams, it aborts the stalled ones and tries again.
+async fn open_stream(
+    node: &NodeHandle,
+    from: u64,
+    until: Option<u64>,
+    follow: bool,
+) -> Result<BlockStream, StreamError> {
+    match node.open_stream(from, until, follow).await {
+        Err(StreamError::LimitReached { .. }) => {
+            node.read_limits.stream_contention.notify_waiters();
+            sleep(STREAM_CLOSE_TIME).await;
+            node.open_stream(from, until, follow).await
+        }
+        result => result,
+    }
 }
 
 /// Returns once `contention` is notified while the client has accepted nothing for `STREAM_STALL_TIME`. The duration

@@ -313,6 +313,7 @@ fn get_inventory(store: &Store) -> Inventory {
         disputed_epoch: store.find_disputed_epoch(),
         anchor_height: store.find_anchor_height(),
         raw_heights: store.get_raw_heights(),
+        lost_heights: store.get_lost_raw_heights(),
         archived_epochs: Default::default(),
         saved_epochs: store.get_saved_epochs(),
         has_imported: store.may_have_imported(),

@@ -9,12 +9,14 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use cistern_code::SLICE_DROPLET_COUNT;
+use cistern_code::certificates::{get_interval, get_interval_heights};
 use cistern_protocol::{LocalError, Outcome};
 use cistern_store::StoreError;
 
 use self::unsaved::UnsavedScrub;
 use super::Report;
 use super::context::Context;
+use crate::directory::has_reader_mark;
 use crate::pending_copies::{extend_retry_delay, is_retry_due};
 
 /// The least time between the scrubs of two epochs.
@@ -50,11 +52,15 @@ pub(super) fn run_maintenance(context: &Arc<Context>, stop_signal: &Receiver<()>
     let mut sync_at = Instant::now() + SYNC_INTERVAL;
     let (mut recover_at, mut healthy_at) = (Instant::now(), Instant::now());
     let mut unchecked_heights = (0..context.store.get_next_height()).step_by(HEADERS_PER_TICK as usize);
+    let is_reader = has_reader_mark(&context.store);
     while stop_signal.recv_timeout(TICK_INTERVAL) == Err(RecvTimeoutError::Timeout) {
         initialize_covering_mount(context, false);
         let is_recovery_due = Instant::now() >= recover_at;
         let result =
             if is_recovery_due { context.store.probe_directory() } else { context.store.check_directory() };
+        if is_reader {
+            forget_lost_certificates(context);
+        }
         context.publish_changes();
         if context.store.find_fault().is_none() && context.find_lost_certificate(0..u64::MAX).is_none() {
             healthy_at = Instant::now();
@@ -120,6 +126,15 @@ pub(super) fn run_maintenance(context: &Arc<Context>, stop_signal: &Receiver<()>
         context.store.check_directory()
     {
         context.send_report(Report::StoreDetached(error));
+    }
+}
+
+/// A reader fetches a certificate when a read needs it, and nobody counts on its copies.
+fn forget_lost_certificates(context: &Context) {
+    let mut first_height = 0;
+    while let Some(height) = context.store.find_lost_certificate(first_height..u64::MAX) {
+        first_height = get_interval_heights(get_interval(height)).end;
+        context.store.forget_lost_certificates(height..first_height);
     }
 }
 

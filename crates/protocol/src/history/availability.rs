@@ -207,8 +207,18 @@ pub(crate) fn has_potential_source(
     is_claimed(node, fetcher, height)
         || has_unknown_peer(peering, fetcher)
         || fetcher.requests.link_state.is_reconnecting(node.get_time())
-        || height < node.local.get_unsealed_heights().start
-            && is_claimed_with(node, fetcher, height, list_absent_slices())
+        || match height < node.local.get_unsealed_heights().start {
+            true => is_claimed_with(node, fetcher, height, list_absent_slices()),
+            false => may_lack_full_peer(peering, fetcher),
+        }
+}
+
+/// Whether most outbound peers are storage nodes, which show nothing about an unsealed body, and further addresses are known.
+pub(crate) fn may_lack_full_peer(peering: &Peering, fetcher: &Fetcher) -> bool {
+    let outbound = fetcher.peers.iter().filter(|(_, peer)| peer.info.is_outbound);
+    let storage_count = outbound.clone().filter(|(_, peer)| peer.has_storage_role).count();
+    let outbound_count = outbound.count();
+    2 * storage_count > outbound_count && peering.count_known_addresses() > outbound_count
 }
 
 /// Whether a peer is yet to be dialed, or to announce its holdings.

@@ -226,6 +226,15 @@ impl Streams {
         self.0.get(&StreamId::OUTPUT)?.watch.get_unavailable_height()
     }
 
+    /// Whether the connected peers do not supply the unsealed body that a stream waits for.
+    pub(crate) fn lacks_unsealed_body(&self, local: &LocalChain) -> bool {
+        self.0.values().any(|stream| {
+            stream.watch.is_stalled()
+                && stream.certificate_wait.is_none()
+                && local.get_unsealed_heights().contains(&stream.heights.start)
+        })
+    }
+
     /// The window of each stream that waits for a sealed block, oldest first.
     pub(crate) fn iter_windows(&self, local: &LocalChain) -> impl Iterator<Item = StreamWindow> {
         self.0.iter().filter_map(|(&id, stream)| stream.get_window(local, id == StreamId::OUTPUT))

@@ -331,7 +331,13 @@ impl Peering {
                 next_round_at = candidates.next_due_at.max(now + LIMITED_ROUND_INTERVAL / 4);
             }
             let population = self.measure_population(now, &candidates);
-            for address in rank_candidates(&candidates, usage, &mut self.random) {
+            let mut addresses = rank_candidates(&candidates, usage, &mut self.random);
+            if self.demand.seeks_full_node {
+                addresses.sort_by_cached_key(|&address| {
+                    self.book.get(address).is_some_and(|entry| entry.has_storage_role)
+                });
+            }
+            for address in addresses {
                 if dial_count == 0 {
                     break;
                 }

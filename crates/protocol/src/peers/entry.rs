@@ -69,6 +69,8 @@ pub(super) struct Entry {
     pub reached_at: Option<Duration>,
     /// When that connection closed, if its peer was a witness that had not answered.
     pub silent_at: Option<Duration>,
+    /// Whether that peer had the storage role. It is not saved.
+    pub has_storage_role: bool,
     banned_at: Duration,
     pub failed_at: Duration,
     first_failed_at: Duration,
@@ -92,6 +94,7 @@ impl Entry {
             last_holdings: None,
             reached_at: None,
             silent_at: None,
+            has_storage_role: false,
             banned_at: Duration::ZERO,
             failed_at: Duration::ZERO,
             first_failed_at: Duration::ZERO,

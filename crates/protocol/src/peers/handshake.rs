@@ -319,6 +319,7 @@ impl Peering {
                 if connection.is_joined {
                     entry.reached_at = Some(connection.last_activity_at);
                     entry.silent_at = is_silent.then_some(now);
+                    entry.has_storage_role = connection.capabilities & super::STORAGE_ROLE_FLAG != 0;
                 }
                 entry.defer_dial(now + add_jitter(delay, &mut self.random));
                 if is_outbound && connection.is_joined {

@@ -125,6 +125,8 @@ pub(crate) struct Demand {
     pub are_peers_loaded: bool,
     /// Whether the node is a joiner among loaded peers, and is connected to few other joiners.
     pub lacks_partners: bool,
+    /// Whether known storage nodes are dialed last, even after the addresses whose dials have failed.
+    pub seeks_full_node: bool,
 }
 
 /// Finds peers, and keeps the set of connections at the size that the node needs.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::fetch::Peer;
+use crate::history::availability::may_lack_full_peer;
 use crate::peers::Demand;
 use crate::peers::Peering;
 use crate::saved_rule::get_checked_holder_count;
@@ -24,6 +25,8 @@ const LAG_HOLD_TIME: Duration = Duration::from_secs(120);
 const REPLACEMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// One connection in this many is replaced in each interval.
 const CONNECTIONS_PER_REPLACEMENT: usize = 24;
+/// The same for the storage nodes in a search for a body. They keep no unsealed one.
+const STORAGE_PEERS_PER_REPLACEMENT: usize = 4;
 
 /// The least outbound connections of a rebuild: enough for low degrees with a third of them lying.
 const MIN_REBUILD_OUTBOUND_COUNT: usize = 400;
@@ -62,7 +65,7 @@ pub(crate) enum PeerNeed {
     /// The old bodies that remain after a rebuild, for which other joiners compete.
     CatchingUp,
     /// A newer tip or a raw body that the current peers lack.
-    Searching,
+    Searching { lacks_body: bool },
     /// Enough dialed peers for a conclusive draw of successors, which count only while they are connected.
     DrawingSuccessors { absent_count: usize },
     /// Only the visits of an audit, a repair or a fetch of certificate shards.
@@ -158,7 +161,7 @@ impl PeerDemand {
             PeerNeed::Lagging => (SEARCH_OUTBOUND_COUNT, false),
             PeerNeed::Relaying => (RELAY_OUTBOUND_COUNT, false),
             PeerNeed::CatchingUp => (MIN_WINDOW_OUTBOUND_COUNT, false),
-            PeerNeed::Searching => (SEARCH_OUTBOUND_COUNT, true),
+            PeerNeed::Searching { .. } => (SEARCH_OUTBOUND_COUNT, true),
             // Two further peers outweigh each one that has not answered.
             PeerNeed::DrawingSuccessors { absent_count } => (
                 (SUCCESSOR_DRAW_OUTBOUND_COUNT + 2 * absent_count).min(MAX_SUCCESSOR_DRAW_OUTBOUND_COUNT),
@@ -175,7 +178,10 @@ impl PeerDemand {
             0
         };
         let lagging_count = if self.is_lagging(node) { SEARCH_OUTBOUND_COUNT } else { 0 };
+        let seeks_full_node =
+            need == PeerNeed::Searching { lacks_body: true } && may_lack_full_peer(peering, fetcher);
         peering.set_demand(Demand {
+            seeks_full_node,
             outbound_count,
             introduced_count: self.rebuild_introduced_count.max(lagging_count),
             is_short,
@@ -209,8 +215,12 @@ impl PeerDemand {
         }
         // A peer is dropped only to make room, so one that may still help is never lost for nothing.
         // While the current peers suffice, one that was tried before is no better than they are.
-        let has_substitute =
-            if is_short { peering.has_undialed_addresses(node.now) } else { peering.has_untried_address() };
+        let has_substitute = seeks_full_node
+            || if is_short {
+                peering.has_undialed_addresses(node.now)
+            } else {
+                peering.has_untried_address()
+            };
         let connected_count = peering.get_outbound_count();
         // Many untried addresses cannot be dialed, so a peer that is only slow stays until all connections are in use.
         let min_percent = if is_short { 90 } else { 98 };
@@ -231,7 +241,14 @@ impl PeerDemand {
             // A rebuild under a low connection limit must reach as many slices as any other.
             peer_count = peer_count.max(outbound_count);
         }
-        replaced.truncate(peer_count.div_ceil(CONNECTIONS_PER_REPLACEMENT));
+        let mut max_count = peer_count.div_ceil(CONNECTIONS_PER_REPLACEMENT);
+        if seeks_full_node {
+            let is_storage_peer = |id| fetcher.peers.get(id).is_some_and(|peer| peer.has_storage_role);
+            replaced.sort_by_key(|&(id, _)| !is_storage_peer(id));
+            let storage_count = replaced.partition_point(|&(id, _)| is_storage_peer(id));
+            max_count = max_count.max(storage_count / STORAGE_PEERS_PER_REPLACEMENT);
+        }
+        replaced.truncate(max_count);
         // A peer that idles while the peers are the limit is too slow for every deadline.
         if matches!(need, PeerNeed::Rebuilding { is_stalled: false, is_peer_limited: true, .. })
             && replaced.is_empty()
@@ -302,7 +319,7 @@ fn are_most_drawn_peers_busy(fetcher: &Fetcher) -> bool {
 
 fn find_replacement_reason(peer: &Peer, need: PeerNeed) -> Option<&'static str> {
     match need {
-        PeerNeed::Searching if peer.is_idle() => Some("has no block that this node lacks"),
+        PeerNeed::Searching { .. } if peer.is_idle() => Some("has no block that this node lacks"),
         _ if peer.is_suspect() => Some("failed to send data that it announced"),
         PeerNeed::Rebuilding { is_stalled: true, .. } => Some("has no droplet that continues the rebuild"),
         // Another joiner supplies symbols.

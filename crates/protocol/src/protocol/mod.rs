@@ -87,6 +87,8 @@ pub struct Protocol {
     peer_need: PeerNeed,
     /// False for a node that has no seeds and has never had a peer, which may be ready on its own clock.
     expects_peers: bool,
+    /// Since when a storage node has had few outbound peers.
+    few_peers_since: Option<Duration>,
     schedule: Schedule,
     started_at: Duration,
 }
@@ -160,6 +162,7 @@ impl Protocol {
             needs: Needs::default(),
             peer_need: PeerNeed::Following,
             expects_peers,
+            few_peers_since: None,
             schedule: Schedule::new(now.monotonic),
             started_at: now.monotonic,
         }

@@ -24,7 +24,7 @@ pub(crate) struct LocalChain {
     inventory: Inventory,
     /// The sealed epochs of which every raw body is stored.
     complete_raw_epochs: RangeSet<u64>,
-    /// The sealed epochs of which at least one raw body is stored.
+    /// The sealed epochs of which at least one raw body is stored or lost. A lost one is thus fetched again or proven.
     raw_epochs: RangeSet<u64>,
     /// The heights whose epochs the node fetches for its store.
     pub(crate) sync_heights: Range<u64>,
@@ -79,18 +79,14 @@ impl LocalChain {
     }
 
     fn index_raw_epochs(&mut self) {
-        self.complete_raw_epochs.clear();
         self.raw_epochs.clear();
-        for heights in self.inventory.raw_heights.iter() {
+        for heights in self.inventory.raw_heights.iter().chain(self.inventory.lost_heights.iter()) {
             let overlapping = self.find_epoch(heights.start)..self.count_epochs_starting_below(heights.end);
-            let contained = self.find_contained_epochs(heights);
             if !overlapping.is_empty() {
                 self.raw_epochs.insert(overlapping);
             }
-            if !contained.is_empty() {
-                self.complete_raw_epochs.insert(contained);
-            }
         }
+        self.complete_raw_epochs = self.iter_contained_epochs(&self.inventory.raw_heights).collect();
     }
 
     fn count_epochs_starting_below(&self, height: u64) -> u64 {
@@ -211,7 +207,7 @@ impl LocalChain {
         &self.raw_epochs
     }
 
-    /// The sealed epochs of which some raw bodies are stored, and not all.
+    /// The sealed epochs of which some raw bodies are stored or lost, and not all are stored.
     pub(crate) fn iter_partial_raw_epochs(&self) -> impl Iterator<Item = u64> {
         self.raw_epochs.iter().flat_map(|epochs| self.complete_raw_epochs.gaps(epochs)).flatten()
     }
@@ -221,6 +217,14 @@ impl LocalChain {
         let heights = self.get_unsealed_heights();
         let end_height = if self.role == Role::Full { self.sync_heights.end } else { 0 };
         heights.start..heights.end.min(end_height).max(heights.start)
+    }
+
+    /// The unsealed bodies that damage has removed. The store requires them in every role.
+    pub(crate) fn iter_lost_unsealed_heights(&self) -> impl Iterator<Item = Range<u64>> {
+        let unsealed = self.get_unsealed_heights();
+        let lost = self.inventory.lost_heights.overlapping(unsealed.clone());
+        lost.map(move |lost| lost.start.max(unsealed.start)..lost.end.min(unsealed.end))
+            .filter(|heights| !heights.is_empty())
     }
 
     /// Whether a needed unsealed body is missing that is older than the new blocks.

@@ -54,6 +54,8 @@ pub(crate) struct Proofs {
     pub(crate) key_confirmed_epochs: RangeSet<u64>,
     /// The epochs for which the latest audit met too few claims, or for which audits persistently verify too few.
     pub(crate) unsaved_epochs: RangeSet<u64>,
+    /// The number of sealed epochs at that audit.
+    pub(crate) judged_epoch_count: u64,
     /// The epochs that the manifest keys have stopped calling archived since the node's start, as they do once those are saved.
     pub(crate) retracted_epochs: RangeSet<u64>,
     /// Whether the last challenge ended without a proof, or found too few holders to start.

@@ -211,6 +211,7 @@ impl BodyFetcher {
         // A leaving node stores no further block, of which it could become the only holder.
         ranges.extend(read_heights.into_iter().filter(|_| !peering.is_leaving()));
         ranges.extend(needs.handover_heights.iter().cloned());
+        ranges.extend(local.iter_lost_unsealed_heights().filter(|_| local.role != Role::Full));
         if let Some(height) = self.probe.get_active_height()
             && !ranges.iter().any(|heights| heights.contains(&height))
         {

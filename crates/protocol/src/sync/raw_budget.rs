@@ -160,33 +160,42 @@ pub(crate) fn is_kept_raw_by_most_holders(
     has_raw_majority(node, fetcher, epoch, is_witness, |peer| peer.has_slice(epoch))
 }
 
-/// Whether a storage node must keep `epoch` raw, or `None` if a peer offers it raw and only a count of its holders can tell.
-///
+/// What the raw offers of an old epoch mean to a storage node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum OfferVerdict {
+    /// There is none, or the reached holders may save the epoch.
+    Saved,
+    /// The node must keep the epoch raw.
+    Unsaved,
+    /// Only a count of the holders can tell. `has_full_majority` if most drawn full nodes offer the epoch.
+    Unknown { has_full_majority: bool },
+}
+
 /// Storage nodes keep nothing raw and would all wait for each other, so they count only if the holders that this node has
 /// itself reached may save the epoch. Undialable peers are never drawn, so any offer suffices once the node's own dials have
 /// shown the epoch unsaved.
-pub(crate) fn needs_storage_nodes(
+pub(crate) fn judge_raw_offers(
     node: &NodeState,
     peering: &Peering,
     fetcher: &Fetcher,
     epoch: u64,
-) -> Option<bool> {
+    is_audited_unsaved: bool,
+) -> OfferVerdict {
     let heights = node.local.get_heights(epoch);
     let is_offering = |peer: &Peer| !peer.info.is_introduced && peer.unsaved_heights.overlaps(&heights);
     if !fetcher.peers.iter().any(|(_, peer)| is_offering(peer)) {
-        return Some(false);
+        return OfferVerdict::Saved;
     }
     let is_witness = |peer: &Peer| is_drawn(node, peering, peer);
     let is_full_holder = |peer: &Peer| peer.has_slice(epoch) && !peer.has_storage_role;
     let has_full_majority = has_raw_majority(node, fetcher, epoch, is_witness, is_full_holder);
-    let is_audited_unsaved = node.proofs.unsaved_epochs.contains(&epoch);
     if is_kept_raw_by_most_holders(node, fetcher, epoch, is_witness)
         || has_full_majority && is_audited_unsaved
     {
-        return Some(true);
+        return OfferVerdict::Unsaved;
     }
     if !has_too_few_reached_holders(node, peering, fetcher, epoch) {
-        return Some(false);
+        return OfferVerdict::Saved;
     }
     // A fetch restarts discovery, which must not end the role.
     let has_seen_network = node.local.role == Role::Full || peering.has_finished_discovery();
@@ -200,7 +209,10 @@ pub(crate) fn needs_storage_nodes(
         let tally = count_possible_holders(node, peering, fetcher, epoch, may_be_dialable, true);
         tally.get_verdict(&node.config.coding) == Verdict::NotSaved
     };
-    (has_full_majority || is_audited_unsaved || has_seen_network && has_too_few_addresses()).then_some(true)
+    match is_audited_unsaved || has_seen_network && has_too_few_addresses() {
+        true => OfferVerdict::Unsaved,
+        false => OfferVerdict::Unknown { has_full_majority },
+    }
 }
 
 /// Whether the connected holders of `epoch` that can be dialed are too few to save it. Those that this node has reached

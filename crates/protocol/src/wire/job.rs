@@ -327,6 +327,8 @@ pub struct Inventory {
     pub anchor_height: Option<u64>,
     /// The heights whose raw body is stored.
     pub raw_heights: RangeSet<u64>,
+    /// The heights whose raw body damage has removed, outside `saved_epochs`.
+    pub lost_heights: RangeSet<u64>,
     /// The epochs that the node serves from the files of an archive. They are among `raw_heights`, and are never pruned.
     pub archived_epochs: RangeSet<u64>,
     /// The epochs that this node has once found to be saved. The mark permits no deletion.

@@ -141,7 +141,8 @@ impl Store {
         paths.map(|path| Damage { path, cause: FormatError::MissingFile, lost: LostData::Contents }).collect()
     }
 
-    /// Stops counting the certificates of `heights` as lost, because the ledger has supplied all that it has.
+    /// Stops counting the certificates of `heights` as lost, because the ledger has supplied all that it has, or
+    /// nobody counts on them.
     pub fn forget_lost_certificates(&self, heights: Range<u64>) {
         self.headers.certificates.forget_missing_heights(heights);
     }

@@ -125,9 +125,14 @@ impl Coverage {
         self.requested_audit = Some(epoch);
     }
 
-    /// Schedules a census while `is_needed`: a raw offer may show an epoch that the network has not saved.
-    pub(crate) fn review_offer_census(&mut self, node: &NodeState, fetcher: &mut Fetcher, is_needed: bool) {
-        self.schedule.review_offer_census(node, fetcher, is_needed);
+    /// Schedules a census `interval` after the last audit, if a raw offer may show an epoch that the network has not saved.
+    pub(crate) fn review_offer_census(
+        &mut self,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        interval: Option<Duration>,
+    ) {
+        self.schedule.review_offer_census(node, fetcher, interval);
     }
 
     pub(crate) fn follow_join(&mut self, join: &mut SliceJoin) {
@@ -466,6 +471,7 @@ impl Coverage {
         }
         let is_shortfall_persistent = self.schedule.is_answered_shortfall_persistent();
         node.proofs.unsaved_epochs = select_verdict(Verdict::NotSaved);
+        node.proofs.judged_epoch_count = epoch_count;
         if is_shortfall_persistent {
             node.proofs.unsaved_epochs.extend(select_verdict(Verdict::Unknown));
         }

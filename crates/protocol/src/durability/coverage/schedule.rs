@@ -78,8 +78,8 @@ pub(super) struct AuditSchedule {
     census_at: Option<Duration>,
     /// When a storage node checks a raw offer.
     offer_census_at: Option<Duration>,
-    /// One audit interval after the last finished audit of either kind, which bounds the dials that false offers cause.
-    min_offer_census_at: Duration,
+    /// The end of the last finished audit of either kind. The interval after it bounds the dials that false offers cause.
+    finished_at: Option<Duration>,
     /// Whether the latest audit or census met enough claims to confirm its epoch.
     pub(super) has_enough_claims: bool,
     periodic_at: Duration,
@@ -107,7 +107,7 @@ impl AuditSchedule {
         Self {
             census_at: None,
             offer_census_at: None,
-            min_offer_census_at: Duration::ZERO,
+            finished_at: None,
             has_enough_claims: false,
             periodic_at,
             audit_timeout: MIN_AUDIT_TIMEOUT,
@@ -163,8 +163,15 @@ impl AuditSchedule {
         census_times.any(|census_at| now >= census_at).then_some(AuditKind::Census)
     }
 
-    pub(super) fn review_offer_census(&mut self, node: &NodeState, fetcher: &mut Fetcher, is_needed: bool) {
-        self.offer_census_at = (is_needed && node.get_time() >= self.min_offer_census_at)
+    pub(super) fn review_offer_census(
+        &mut self,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        interval: Option<Duration>,
+    ) {
+        let is_due = |interval| self.finished_at.is_none_or(|time| node.get_time() >= time + interval);
+        self.offer_census_at = interval
+            .is_some_and(is_due)
             .then(|| self.offer_census_at.unwrap_or_else(|| draw_early_time(node, fetcher, 0)));
     }
 
@@ -253,7 +260,7 @@ impl AuditSchedule {
     pub(super) fn record_end(&mut self, node: &NodeState, kind: AuditKind, is_finished: bool) {
         self.offer_census_at = None;
         if is_finished {
-            self.min_offer_census_at = node.get_time() + node.config.coverage.audit_interval;
+            self.finished_at = Some(node.get_time());
         }
         self.census_at = is_finished.then_some(Duration::MAX);
         if kind == AuditKind::Census {

@@ -207,6 +207,7 @@ impl SliceJoin {
             )
         };
         self.deferred_epochs.extend(awaited_manifests);
+        self.seal_wait.review_rebuilds(node, &subtract_ranges(&missing, &self.deferred_epochs));
         let awaited_epoch = self.seal_wait.find_awaited_epoch(node, &mut fetcher.rng);
         self.deferred_epochs
             .extend(awaited_epoch.filter(|epoch| missing.contains(epoch)).map(|epoch| epoch..epoch + 1));

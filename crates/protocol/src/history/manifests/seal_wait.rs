@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rand::{Rng, RngExt};
+use rangemap::RangeSet;
 
 use crate::state::config::Role;
 use crate::state::node::NodeState;
@@ -20,6 +21,14 @@ pub(super) struct SealWait {
 }
 
 impl SealWait {
+    /// Ends the wait if one of `rebuilt_epochs` is older than the two newest. Every holder of the id would have its slice.
+    pub(super) fn review_rebuilds(&mut self, node: &NodeState, rebuilt_epochs: &RangeSet<u64>) {
+        let epoch_count = node.local.get_epoch_count();
+        if rebuilt_epochs.first().is_some_and(|epochs| epochs.start + 2 < epoch_count) {
+            self.current = Some((epoch_count - 1, Duration::ZERO));
+        }
+    }
+
     /// Returns the newest sealed epoch while its copy is awaited. Only a chain with manifests has copies.
     pub(super) fn find_awaited_epoch(&mut self, node: &NodeState, rng: &mut impl Rng) -> Option<u64> {
         let local = &node.local;
@@ -29,7 +38,11 @@ impl SealWait {
             let heights = local.get_heights(epoch);
             let epoch_ms = (heights.end - heights.start).saturating_mul(node.config.block_interval_ms);
             let max_time = Duration::from_millis(epoch_ms).min(MAX_WAIT_TIME);
-            (epoch, node.get_time() + max_time.mul_f64(rng.random_range(MIN_WAIT_FRACTION..1.0)))
+            let wait_time = max_time.mul_f64(rng.random_range(MIN_WAIT_FRACTION..1.0));
+            // The wait starts at the seal, which a node that has just started learns of later.
+            let age_ms =
+                (local.get_next_height() - heights.end).saturating_mul(node.config.block_interval_ms);
+            (epoch, node.get_time() + wait_time.saturating_sub(Duration::from_millis(age_ms)))
         });
         let has_manifests =
             local.get_inventory().manifest_epochs.overlaps(&(epoch.saturating_sub(2)..epoch + 1));

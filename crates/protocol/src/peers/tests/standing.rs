@@ -22,6 +22,7 @@ const FOLLOWER: Demand = Demand {
     has_spare_uplink: false,
     are_peers_loaded: false,
     lacks_partners: false,
+    seeks_full_node: false,
 };
 
 fn create_holders(holder_count: usize, get_demand: impl Fn(usize) -> Demand) -> Network {

@@ -68,11 +68,13 @@ impl Protocol {
             PeerNeed::Visiting
         } else if let Some(drain) = self.drain.as_ref().filter(|drain| drain.successors.is_empty()) {
             PeerNeed::DrawingSuccessors { absent_count: drain.absent_count }
+        } else if self.streams.lacks_unsealed_body(&node.local) {
+            PeerNeed::Searching { lacks_body: true }
         } else if !self.manifests.join.get_deferred_epochs().is_empty() {
             // The join finds its own holders, and a search for a newer tip would replace them.
             PeerNeed::Following
         } else if self.missing_watch.is_stalled() || self.is_tip_stale() {
-            PeerNeed::Searching
+            PeerNeed::Searching { lacks_body: self.missing_watch.is_stalled() }
         } else if self.load.needs_clients(&fetcher.peers) {
             PeerNeed::Relaying
         } else if self.demand.is_lagging(node) {

@@ -10,7 +10,7 @@ use cistern_code::{
     DecodeEvent, DegreeClass, DropletGraph, DropletId, SLICE_DROPLET_COUNT, SolveResult, SymbolIndex,
 };
 use cistern_protocol::peers::{
-    DROPLET_SAMPLES_CAPABILITY, MANIFEST_KEYS_CAPABILITY, PeerRecord, PeeringMessage,
+    DROPLET_SAMPLES_CAPABILITY, MANIFEST_KEYS_CAPABILITY, PeerRecord, PeeringMessage, STORAGE_ROLE_FLAG,
     TEMPORARY_PEERS_CAPABILITY,
 };
 use cistern_protocol::*;
@@ -97,6 +97,8 @@ pub struct Network {
     pub listeners: BTreeMap<u8, (u8, Behavior)>,
     /// The indices of those that have no free inbound slot.
     pub full_listeners: BTreeSet<u8>,
+    /// The indices of those that have the storage role.
+    pub storage_listeners: BTreeSet<u8>,
     /// The index of the one that also offers all epochs raw.
     pub raw_listener: Option<u8>,
     /// The dials that those have accepted, the connections of them that are open, and the most at any time.
@@ -179,6 +181,7 @@ impl Network {
             last_window: None,
             listeners: BTreeMap::new(),
             full_listeners: BTreeSet::new(),
+            storage_listeners: BTreeSet::new(),
             raw_listener: None,
             dial_count: 0,
             socket_count: 0,
@@ -307,6 +310,10 @@ impl Network {
     }
 
     pub fn publish_inventory(&mut self) {
+        self.inventory
+            .raw_heights
+            .iter()
+            .for_each(|heights| self.inventory.lost_heights.remove(heights.clone()));
         self.events.push(Event::Outcome(Outcome::InventoryChanged(self.inventory.clone())));
     }
 
@@ -342,6 +349,11 @@ impl Network {
                             let message = Message::Control(Control::Peering(goodbye));
                             // It takes the place of the announcement.
                             *self.events.last_mut().unwrap() = Event::Received { connection, message };
+                        }
+                        if self.storage_listeners.contains(&index) {
+                            let first_index = self.events.len() - 3;
+                            let capabilities = TEMPORARY_PEERS_CAPABILITY | STORAGE_ROLE_FLAG;
+                            set_capabilities(&mut self.events[first_index..], capabilities);
                         }
                         self.behaviors.insert(connection, behavior);
                         (self.dial_count, self.socket_count) = (self.dial_count + 1, self.socket_count + 1);
@@ -516,6 +528,9 @@ impl Network {
                 Outcome::TipCompared { source, tip, is_different: tip.id != BLOCK_ID }
             }
             Job::MarkSaved(epochs) => {
+                self.inventory
+                    .lost_heights
+                    .remove(get_heights(epochs.start).start..get_heights(epochs.end).start);
                 self.inventory.saved_epochs.insert(epochs);
                 return None;
             }

@@ -1,0 +1,70 @@
+//! Raw bodies that damage has removed: the node fetches them again, or releases them on a proof.
+
+use std::ops::Range;
+
+use cistern_protocol::*;
+
+use super::network::Behavior::*;
+use super::network::*;
+
+/// Returns a node that has the slices of both epochs and no body. Only epoch 0 is marked saved.
+fn create_damaged_node(lost_heights: Range<u64>, role: Role) -> Network {
+    let inventory = Inventory {
+        slice_epochs: create_set(0..2),
+        saved_epochs: create_set(0..1),
+        lost_heights: create_set(lost_heights),
+        ..Inventory::default()
+    };
+    let mut network = Network::with_config(2, inventory, |config| config.role = role);
+    network.answers_pings = true;
+    network
+}
+
+#[test]
+fn lost_log_is_fetched_from_a_peer_that_has_it_raw() {
+    let mut network = create_damaged_node(2..4, Role::Full);
+    // No peer calls the epoch unsaved.
+    let connection = network.add_peer(0, Honest, None, true, false);
+    let message = Message::Control(Control::RawWindow(create_set(2..4)));
+    network.events.insert(network.events.len() - 1, Event::Received { connection, message });
+    assert_eq!(network.run_for(3).inventory.raw_heights, create_set(2..4));
+}
+
+#[test]
+fn lost_log_is_released_once_its_holders_have_proven_the_epoch() {
+    for role in [Role::Full, Role::Storage] {
+        let mut network = create_damaged_node(2..4, role);
+        network.add_records(100..110).add_holders(0..12, Honest).run_for(4);
+        assert_eq!(network.opened_epochs, [1], "{role:?}");
+        assert!(network.inventory.saved_epochs.contains(&1), "{role:?}");
+        assert!(network.inventory.raw_heights.is_empty(), "{role:?}");
+    }
+}
+
+#[test]
+fn lost_log_is_stored_again_if_its_holders_do_not_save_the_epoch() {
+    let mut network = create_damaged_node(2..4, Role::Full);
+    network.add_holders(0..4, Honest).run_for(60);
+    assert_eq!(network.inventory.raw_heights, create_set(2..4));
+    assert!(!network.inventory.saved_epochs.contains(&1));
+}
+
+#[test]
+fn claims_release_no_lost_log() {
+    let mut network = create_damaged_node(2..4, Role::Full);
+    network.add_holders(0..12, WithholdsEpoch(1)).run_for(120);
+    assert_eq!(network.inventory.lost_heights, create_set(2..4));
+    assert!(network.pruned_epochs.is_empty());
+}
+
+#[test]
+fn every_role_fetches_lost_unsealed_bodies() {
+    for role in [Role::Storage, Role::Reader] {
+        let mut network = create_damaged_node(2..3, role);
+        network.stored.epochs.pop();
+        network.inventory.slice_epochs = create_set(0..1);
+        network.restart_node().add_records(100..110).add_raw_holders(0..1, Honest);
+        assert_eq!(network.run_for(3).get_status().acting_role, role);
+        assert_eq!(network.inventory.raw_heights, create_set(2..3), "{role:?}");
+    }
+}
