@@ -85,7 +85,7 @@ epoch, and ends with the process. The cache therefore holds whole records, one f
 
 After each seal, a storage node copies its slice from another holder of its id, and checks it against the [manifest](../docs/manifests.md).
 If none has it after a random wait of up to 10 minutes, the node downloads that epoch and encodes the slice itself. **Without
-manifests it does so for every epoch**, and saves only the uploads. Reading or posting a block of the unsealed epoch has the same effect for that epoch.
+manifests it does so for every epoch**, and saves only the uploads. Posting a block of the unsealed epoch has the same effect for that epoch.
 
 It is ready with the newest header, and while at most the two newest slices are missing. It acts as a full node, which `acting_role` in
 the status shows, while it knows fewer than `min_saved_slices` addresses, or most of its peers keep the third newest epoch unsaved. Other

@@ -1,7 +1,7 @@
-# One read makes a storage node download a whole epoch (open)
+# One read made a storage node download a whole epoch
 
 - **Found by:** a model that tested the core, on fbac5cc6.
 - **How it showed:** after one read of an unsealed block of 0.26 MB, the node downloaded 34 to 42 MB at the seal, against 0.47 MB without the read.
-- **Cause,** from the code: the read stores the body raw, and `find_copyable_epochs` leaves out each epoch that has a raw body, so the node rebuilds it instead of copying its slice.
-- **Fix:** none was tried yet.
-- **Test:** `checks/regressions/storage_read_downloads_epoch.py`, which is expected to fail.
+- **Cause:** the read stored the body raw, and an epoch with a raw body is rebuilt instead of copied.
+- **Fix and cost:** the body stays in the [read buffer](read_stores_archived_epoch.md).
+- **Tests:** `storage_node_keeps_the_unsealed_bodies_of_a_stream_in_memory_until_they_are_delivered`, `checks/regressions/storage_read_downloads_epoch.py`.

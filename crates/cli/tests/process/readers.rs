@@ -265,3 +265,17 @@ fn reader_ends_the_report_of_lost_bodies_and_certificates_without_a_read() {
     run_command(&workspace, "verify --genesis genesis.toml --data-dir reader", 0, "");
     assert!(start_reader(&workspace, &source, "").get_bytes("/v1/blocks?from=0") == records);
 }
+
+#[test]
+fn cold_range_searches_for_its_blocks_only_once_with_a_cache() {
+    let workspace = Workspace::new(BLOCK_COUNT);
+    let source = start_source(&workspace, BLOCK_COUNT, "");
+    let reader = start_reader(&workspace, &source, "--cache-limit 10MiB");
+    workspace.chain.assert_stream(&reader.get_bytes("/v1/blocks/20"), 20..21);
+    // Each search for droplets fails after 1 s.
+    let start_time = std::time::Instant::now();
+    workspace.chain.assert_stream(&reader.get_bytes("/v1/blocks?from=10&until=41"), 10..42);
+    assert!(start_time.elapsed().as_secs() < 20, "{:?}", start_time.elapsed());
+    drop(source);
+    workspace.chain.assert_stream(&reader.get_bytes("/v1/blocks?from=10&until=41"), 10..42);
+}

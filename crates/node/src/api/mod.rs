@@ -1,6 +1,7 @@
 //! The HTTP API: status, block reads, block submission, metrics and the status page.
 
 mod assets;
+mod block_range;
 mod body_space;
 mod connections;
 mod coverage;

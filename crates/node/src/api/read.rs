@@ -1,7 +1,6 @@
 //! `GET /v1/blocks/{height}`, its proof, and `GET /v1/blocks`.
 
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
 
 use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
@@ -12,23 +11,20 @@ use axum::http::{StatusCode, Version};
 use axum::response::IntoResponse;
 use axum::{BoxError, Extension};
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, stream};
 use serde::Deserialize;
-use tokio::sync::{Notify, mpsc};
-use tokio::time::sleep;
+use tokio::sync::mpsc;
 
+use super::block_range::{open_stream, send_cached_range, send_pieces};
 use super::connections::{Connection, ConnectionGuard};
 use super::error::{ApiError, check_range_order};
 use super::heights::parse_height;
 use crate::handle::NodeHandle;
-use crate::handle::block_stream::BlockStream;
-use crate::handle::single_read::{LoadedRecord, STREAM_STALL_TIME};
+use crate::handle::single_read::LoadedRecord;
 use crate::stream_request::StreamError;
 
-/// With a cache, a range of up to this many old blocks is read one block at a time, since only such reads use it.
+/// With a cache, a range of up to this many old blocks uses it.
 const MAX_CACHED_RANGE_COUNT: u64 = 32;
-/// The time that aborted streams get to close.
-const STREAM_CLOSE_TIME: Duration = Duration::from_millis(100);
 
 pub(super) const OCTET_STREAM: [(HeaderName, &str); 1] = [(CONTENT_TYPE, "application/octet-stream")];
 /// Without the second header, nginx withholds the end of a block until the next one fills its buffer.
@@ -145,11 +141,7 @@ pub(super) async fn stream_blocks(
         run_read(&node, || node.load_body_info(from)).await?;
         let body = spawn_body(async move |sender| {
             let _guard = guard;
-            for height in from..=until {
-                let record = LoadedRecord::load(node.clone(), height).await?;
-                record.send_bytes(&sender, || connection.record_activity()).await?;
-            }
-            Ok(())
+            send_cached_range(&node, &connection, from..until + 1, &sender).await
         });
         return Ok((STREAM_HEADERS, body));
     }
@@ -164,54 +156,10 @@ pub(super) async fn stream_blocks(
         });
         return Ok((STREAM_HEADERS, body));
     }
-    let mut pieces = run_read(&node, || open_stream(&node, from, until, follow)).await?;
+    let pieces = run_read(&node, || open_stream(&node, from, until, follow)).await?;
     let body = spawn_body(async move |sender| {
-        let (_guard, contention) = (guard, &node.read_limits.stream_contention);
-        loop {
-            let piece = tokio::select! {
-                piece = pieces.try_next() => piece?,
-                error = wait_for_replacement(&connection, contention, None) => return Err(error),
-            };
-            let Some(piece) = piece else { return Ok(()) };
-            tokio::select! {
-                biased;
-                result = sender.send(piece) => result?,
-                error = wait_for_replacement(&connection, contention, Some(Instant::now())) => return Err(error),
-            }
-        }
+        let _guard = guard;
+        send_pieces(&node, &connection, pieces, &sender).await
     });
     Ok((STREAM_HEADERS, body))
-}
-
-/// At the limit on streams, it aborts the stalled ones and tries again.
-async fn open_stream(
-    node: &NodeHandle,
-    from: u64,
-    until: Option<u64>,
-    follow: bool,
-) -> Result<BlockStream, StreamError> {
-    match node.open_stream(from, until, follow).await {
-        Err(StreamError::LimitReached { .. }) => {
-            node.read_limits.stream_contention.notify_waiters();
-            sleep(STREAM_CLOSE_TIME).await;
-            node.open_stream(from, until, follow).await
-        }
-        result => result,
-    }
-}
-
-/// Returns once `contention` is notified while the client has accepted nothing for `STREAM_STALL_TIME`. The duration
-/// of a send depends on the sizes of pieces and buffers, so `blocked_at` counts only if the kernel reports nothing.
-async fn wait_for_replacement(
-    connection: &Connection,
-    contention: &Notify,
-    blocked_at: Option<Instant>,
-) -> BoxError {
-    loop {
-        contention.notified().await;
-        let stall_time = connection.read_send_stall_time().or(blocked_at.map(|time| time.elapsed()));
-        if stall_time >= Some(STREAM_STALL_TIME) {
-            return "the client does not read, and another request needs its resources".into();
-        }
-    }
 }

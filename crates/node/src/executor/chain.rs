@@ -212,6 +212,7 @@ pub(super) fn store_bodies(
     context: &Context,
     heights: Range<u64>,
     payload: Buffer,
+    is_buffered: bool,
 ) -> Result<(), BlockError> {
     let headers = context.store.read_headers(heights.clone())?;
     let expected_bytes: u64 = headers.iter().map(|header| header.body_length).sum();
@@ -224,7 +225,11 @@ pub(super) fn store_bodies(
     let mut payload = Bytes::from_owner(payload);
     for header in &headers {
         let body = payload.split_to(header.body_length as usize);
-        context.store.write_body(&VerifiedBody::verify(&*context.genesis.ledger, header, body)?)?;
+        let body = VerifiedBody::verify(&*context.genesis.ledger, header, body)?;
+        match is_buffered {
+            true => context.read_buffer.insert_body(&body),
+            false => context.store.write_body(&body)?,
+        }
     }
     Ok(())
 }

@@ -15,6 +15,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use super::detached_chain::DetachedChain;
 use super::job_state::{ArchiveServer, CachedShardResponse, PieceCache, ScheduleState};
+use super::read_buffer::ReadBuffer;
 use super::staging::StagedHeaders;
 use super::{ExecutorOptions, Report};
 use crate::archive::ArchiveFault;
@@ -72,6 +73,7 @@ pub(super) struct Context {
     pub(super) submitted_headers: StagedHeaders,
     pub(super) detached_chain: Mutex<DetachedChain>,
     pub(super) pieces: PieceCache,
+    pub(super) read_buffer: ReadBuffer,
     /// Whether a ledger has submitted blocks, of which this node may have the only copy.
     pub(super) has_submissions: AtomicBool,
     /// Starts a step of the scrub of the output file.
@@ -122,6 +124,7 @@ impl Context {
             submitted_headers: StagedHeaders::default(),
             detached_chain: Mutex::default(),
             pieces: PieceCache::default(),
+            read_buffer: ReadBuffer::default(),
             has_submissions: AtomicBool::default(),
             output_scrub: Mutex::default(),
             pool,
@@ -215,6 +218,7 @@ impl Context {
             }
         }
         let mut inventory = get_inventory(&self.store);
+        inventory.buffered_heights = self.read_buffer.list_heights();
         self.options.archive.iter().for_each(|archive| archive.extend_inventory(&mut inventory));
         // A ledger waits for `saved_height`, which a window would delay.
         if self.has_submissions.load(Ordering::Relaxed) {
@@ -313,6 +317,7 @@ fn get_inventory(store: &Store) -> Inventory {
         disputed_epoch: store.find_disputed_epoch(),
         anchor_height: store.find_anchor_height(),
         raw_heights: store.get_raw_heights(),
+        buffered_heights: Default::default(),
         lost_heights: store.get_lost_raw_heights(),
         archived_epochs: Default::default(),
         saved_epochs: store.get_saved_epochs(),

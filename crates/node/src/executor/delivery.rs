@@ -32,6 +32,7 @@ const SCAN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Where a delivery takes the bodies from.
 pub(super) enum BodySource {
+    /// The raw bodies of the store and of the read buffer.
     Store,
     Symbols(DecodedSymbols),
     /// The remaining bodies of the delivery, in order.
@@ -294,9 +295,14 @@ impl BodySource {
             Self::Symbols(symbols) => {
                 return symbols.iter_body_pieces(height, can_splice, &context.pool)?.collect();
             }
-            Self::Copies(bodies) => bodies.pop_front().ok_or(HostError::UndecodedBody { height })?,
-            Self::Store => context.read_body(height)?,
+            Self::Copies(bodies) => {
+                Bytes::from_owner(bodies.pop_front().ok_or(HostError::UndecodedBody { height })?)
+            }
+            Self::Store => match context.read_buffer.get_body(height) {
+                Some(body) => body,
+                None => Bytes::from_owner(context.read_body(height)?),
+            },
         };
-        Ok(Vec::from_iter((!body.is_empty()).then(|| Bytes::from_owner(body).into())))
+        Ok(Vec::from_iter((!body.is_empty()).then(|| body.into())))
     }
 }

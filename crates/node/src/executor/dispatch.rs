@@ -38,10 +38,12 @@ impl Executor {
                 let result = context.finish_job(chain::load_body_lengths(context, heights.clone()));
                 Outcome::BodyLengthsLoaded { first_height: heights.start, result }
             }),
-            Job::StoreBodies { source, heights, payload } => {
+            Job::StoreBodies { source, heights, payload, is_buffered } => {
                 self.spawn_job(&self.chain_worker, move |context| {
-                    let result =
-                        finish_peer_job(context, chain::store_bodies(context, heights.clone(), payload));
+                    let result = finish_peer_job(
+                        context,
+                        chain::store_bodies(context, heights.clone(), payload, is_buffered),
+                    );
                     Outcome::BodiesStored { source, heights, result }
                 })
             }
@@ -51,8 +53,14 @@ impl Executor {
                     Outcome::BodiesStored { source, heights: height..height + 1, result }
                 })
             }
-            Job::StorePiece { source, height, index, payload } => {
-                self.store_piece(source, height, index, payload)
+            Job::StorePiece { source, height, index, payload, is_buffered } => {
+                self.store_piece(source, height, index, payload, is_buffered)
+            }
+            Job::DiscardBufferedBodies(heights) => {
+                self.context.spawn_task(&self.chain_worker, move |context| {
+                    context.read_buffer.discard_bodies(&heights);
+                    context.publish_changes();
+                })
             }
             Job::DiscardPieces(height) => self
                 .context
@@ -205,15 +213,15 @@ impl Executor {
         self.context.spawn_task(worker, |context| context.report_outcome(job(context)));
     }
 
-    fn store_piece(&self, source: ConnectionId, height: u64, index: u8, payload: Buffer) {
+    fn store_piece(&self, source: ConnectionId, height: u64, index: u8, payload: Buffer, is_buffered: bool) {
         let create_outcome = move |result| Outcome::PieceStored { source, height, index, result };
         // With an idle worker, the outcomes keep the order of the jobs.
         if self.chain_worker.is_idle() && pieces::is_piece_inline(&self.context, height, index, &payload) {
-            let result = pieces::store_piece(&self.context, height, index, payload);
+            let result = pieces::store_piece(&self.context, height, index, payload, is_buffered);
             return self.context.report_outcome(create_outcome(result.map_err(JobError::from)));
         }
         self.spawn_job(&self.chain_worker, move |context| {
-            create_outcome(match pieces::store_piece(context, height, index, payload) {
+            create_outcome(match pieces::store_piece(context, height, index, payload, is_buffered) {
                 // The store is unchanged until the last piece.
                 Ok(held_pieces @ 1..) => Ok(held_pieces),
                 result => finish_peer_job(context, result),

@@ -42,6 +42,7 @@ mod output;
 mod pieces;
 mod pool;
 mod proof;
+mod read_buffer;
 mod reads;
 mod schedule;
 mod scratch;

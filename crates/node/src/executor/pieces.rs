@@ -94,12 +94,15 @@ pub(super) fn store_piece(
     height: u64,
     index: u8,
     payload: Buffer,
+    is_buffered: bool,
 ) -> Result<PieceMask, BlockError> {
     let header = read_piece_header(context, height)?;
     let (layout, range) = locate_piece(context, &header, index).expect("the protocol uses the same layout");
     verify_payload(context, &header, range, &payload)?;
     let cache = &context.pieces;
-    if !context.store.get_raw_heights().contains(&height) {
+    let is_held = context.store.get_raw_heights().contains(&height)
+        || is_buffered && context.read_buffer.get_body(height).is_some();
+    if !is_held {
         let mut partial_bodies = cache.partial_bodies.lock();
         let payloads = partial_bodies.entry(height).or_default();
         let held_pieces = add_piece_index(payloads, index);
@@ -121,6 +124,11 @@ pub(super) fn store_piece(
         let body = VerifiedBody::verify(&*context.genesis.ledger, &header, Bytes::from_owner(body))
             .inspect_err(|_| cache.discard_pieces(height))
             .map_err(BlockError::Misassembled)?;
+        if is_buffered {
+            context.read_buffer.insert_body(&body);
+            cache.discard_pieces(height);
+            return Ok(0);
+        }
         context.store.write_body(&body)?;
         if header.body_length <= context.options.decode_budget_bytes / NEWEST_BODY_BUDGET_DIVISOR {
             let mut payloads = cache.partial_bodies.lock().remove(&height).unwrap_or_default();

@@ -266,7 +266,12 @@ impl Harness {
     }
 
     pub fn store_bodies(&mut self, heights: Range<u64>, payload: Vec<u8>) -> Result<(), JobError> {
-        match self.run_job(Job::StoreBodies { source: SOURCE, heights, payload: payload.into() }) {
+        match self.run_job(Job::StoreBodies {
+            is_buffered: false,
+            source: SOURCE,
+            heights,
+            payload: payload.into(),
+        }) {
             Outcome::BodiesStored { source: SOURCE, result, .. } => result,
             outcome => panic!("unexpected {outcome:?}"),
         }

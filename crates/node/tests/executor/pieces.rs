@@ -26,6 +26,7 @@ fn serve_piece(harness: &mut Harness, index: u8) -> Result<Vec<u8>, Refusal> {
 
 fn store_piece(harness: &mut Harness, index: u8, payload: &[u8]) -> Result<PieceMask, JobError> {
     match harness.run_job(Job::StorePiece {
+        is_buffered: false,
         source: SOURCE,
         height: 0,
         index,

@@ -221,14 +221,15 @@ pub(crate) fn admit_epochs(
         whole_epochs.push(epoch);
     }
 
-    let raw_heights = &local.get_inventory().raw_heights;
     let is_served = |window: &StreamWindow| {
         rebuild.is_complete(window.next_epoch)
             || window.whole_epochs.contains(&window.next_epoch)
                 && (whole_epochs.contains(&window.next_epoch) || raw_epochs.contains(&window.next_epoch))
     };
     let read_ranges = (windows.iter().filter(|window| !window.needs_rebuild && !is_served(window)))
-        .filter_map(|window| window.chunk.clone().filter(|chunk| !raw_heights.contains(&chunk.start)))
+        .filter_map(|window| {
+            window.chunk.clone().filter(|chunk| local.find_deliverable_heights(chunk.start).is_none())
+        })
         .collect();
     let reserve_bytes = coverage_bytes.max(node.config.decode_budget_bytes / LINGER_RESERVE_DIVISOR);
     let may_linger = windows.iter().all(|window| window.is_output);

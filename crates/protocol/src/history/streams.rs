@@ -56,6 +56,7 @@ struct Stream {
     heights: Range<u64>,
     /// The start time and the origin of the delivery under way.
     delivery: Option<(Duration, BlockOrigin)>,
+    delivery_end_height: u64,
     unverified_bytes: u64,
     refusal: Option<(u64, String)>,
     /// The blocks whose certificates the scan of an output file needs, and those of them that it still awaits.
@@ -213,6 +214,27 @@ impl Streams {
         })
     }
 
+    /// The heights with a stored header that each stream has yet to deliver, unless there is none.
+    pub(crate) fn iter_undelivered_heights(
+        &self,
+        local: &LocalChain,
+    ) -> impl Iterator<Item = (StreamId, Range<u64>)> {
+        let next_height = local.get_next_height();
+        (self
+            .0
+            .iter()
+            .map(move |(&id, stream)| (id, stream.heights.start..stream.heights.end.min(next_height))))
+        .filter(|(_, heights)| !heights.is_empty())
+    }
+
+    /// The heights of the deliveries under way.
+    pub(crate) fn iter_deliveries(&self) -> impl Iterator<Item = Range<u64>> {
+        let streams = self.0.values().filter(|stream| stream.delivery.is_some());
+        streams
+            .map(|stream| stream.heights.start..stream.delivery_end_height)
+            .filter(|heights| !heights.is_empty())
+    }
+
     pub(crate) fn get_certificate_wait(&self, id: StreamId) -> Option<&CertificateWait> {
         self.0.get(&id)?.certificate_wait.as_ref()
     }
@@ -305,7 +327,7 @@ impl Streams {
     ) {
         let Some(stream) = self.0.get_mut(&id) else { return };
         let was_pruned = stream.delivery.take().is_some_and(|(_, origin)| origin == BlockOrigin::Raw)
-            && !node.local.get_inventory().raw_heights.contains(&next_height);
+            && node.local.find_deliverable_heights(next_height).is_none();
         if std::mem::replace(&mut stream.heights.start, next_height) != next_height {
             stream.fault_watch = FaultWatch::default();
             // The output has taken all that was at hand, and may now wait for peers for much longer.
@@ -382,7 +404,7 @@ impl Streams {
                     continue;
                 }
                 (heights, BlockOrigin::Decoder(epoch))
-            } else if let Some(raw_heights) = local.get_inventory().raw_heights.get(&start) {
+            } else if let Some(raw_heights) = local.find_deliverable_heights(start) {
                 (start..heights.end.min(raw_heights.end), BlockOrigin::Raw)
             } else if epoch < local.get_epoch_count()
                 && let Some(heights) = reads.find_cached_chunk(epoch, &heights)
@@ -395,7 +417,7 @@ impl Streams {
             else {
                 continue;
             };
-            stream.delivery = Some((node.get_time(), origin));
+            (stream.delivery, stream.delivery_end_height) = (Some((node.get_time(), origin)), heights.end);
             let certified_heights = certificates.list_certified_heights(node, heights.clone());
             actions.run_job(Job::Deliver { stream: id, heights, origin, certified_heights });
         }

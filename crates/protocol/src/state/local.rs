@@ -178,6 +178,11 @@ impl LocalChain {
         self.complete_raw_epochs.contains(&epoch)
     }
 
+    /// The run of stored or of buffered raw bodies that contains `height`.
+    pub(crate) fn find_deliverable_heights(&self, height: u64) -> Option<&Range<u64>> {
+        self.inventory.raw_heights.get(&height).or_else(|| self.inventory.buffered_heights.get(&height))
+    }
+
     pub(crate) fn count_missing_bodies(&self, epoch: u64) -> u64 {
         self.inventory.raw_heights.gaps(&self.get_heights(epoch)).map(|gap| gap.end - gap.start).sum()
     }

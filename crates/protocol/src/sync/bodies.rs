@@ -12,6 +12,7 @@ use super::needs::Needs;
 use super::offer_probe::OfferProbe;
 use super::partial_bodies::PartialBodies;
 use super::raw_budget::may_fetch_unsealed;
+use super::read_buffer::ReadBuffer;
 use super::scarce_bodies::retract_requests;
 use crate::fetch::{PendingRequest, Priority, Requester};
 use crate::history::streams::Streams;
@@ -30,6 +31,7 @@ pub(crate) struct BodyFetcher {
     pub(super) lengths: BodyLengths,
     pub(super) partial_bodies: PartialBodies,
     pub(crate) probe: OfferProbe,
+    pub(super) read_buffer: ReadBuffer,
     /// The blocks that have appeared while the node was following the headers.
     new_heights: Range<u64>,
     /// One more than the greatest height of which a peer has supplied a verified body or piece.
@@ -64,6 +66,10 @@ impl BodyFetcher {
         self.supplied_end_height.max(self.new_heights.start + 1) + 1
     }
 
+    fn is_request_buffered(&self, request: &Request) -> bool {
+        get_first_height(request).is_some_and(|height| self.read_buffer.contains(height))
+    }
+
     pub(crate) fn handle_response(
         &self,
         node: &NodeState,
@@ -76,12 +82,15 @@ impl BodyFetcher {
             return;
         }
         let source = pending.connection;
+        let is_buffered = self.is_request_buffered(&pending.request);
         let job = match pending.request.clone() {
             Request::Bodies { heights } if self.probe.is_probe_request(&pending.request) => {
                 Job::VerifyBody { source, height: heights.start, payload }
             }
-            Request::Bodies { heights } => Job::StoreBodies { source, heights, payload },
-            Request::BodyPiece { height, index } => Job::StorePiece { source, height, index, payload },
+            Request::Bodies { heights } => Job::StoreBodies { source, heights, payload, is_buffered },
+            Request::BodyPiece { height, index } => {
+                Job::StorePiece { source, height, index, payload, is_buffered }
+            }
             request => unreachable!("{request:?} is no request for bodies"),
         };
         fetcher.start_verification(actions, pending, job);
@@ -100,6 +109,7 @@ impl BodyFetcher {
     ) {
         if result.is_ok() {
             self.probe.record_verified_response(source, request);
+            self.read_buffer.response_count += u64::from(self.is_request_buffered(request));
             self.supplied_end_height = self.supplied_end_height.max(match request {
                 Request::Bodies { heights } => heights.end,
                 Request::BodyPiece { height, .. } => height + 1,
@@ -142,9 +152,10 @@ impl BodyFetcher {
             self.partial_bodies.evict_bodies(node, fetcher, actions, |fetcher, height| {
                 Claims::new(fetcher).contains(height)
             });
+            self.read_buffer.evict_bodies(node, actions, streams);
         }
         if load != Load::Syncing {
-            self.partial_bodies.offer_pieces(node, fetcher, actions, load);
+            self.partial_bodies.offer_pieces(node, fetcher, actions, load, &self.read_buffer);
         }
         let Range { start, end } = node.local.get_unsealed_sync_heights();
         if end > std::mem::replace(&mut self.new_heights.end, end) + MAX_NEW_BLOCK_COUNT {
@@ -157,7 +168,9 @@ impl BodyFetcher {
         // A read may need unsealed blocks above `sync_heights`.
         let read_heights = (streams.iter_heights())
             .filter(|(id, heights)| {
-                (*id != StreamId::OUTPUT || node.local.role == Role::Reader) && heights.start >= end
+                (*id != StreamId::OUTPUT || node.local.role == Role::Reader)
+                    && heights.start >= end
+                    && node.local.role != Role::Storage
             })
             .map(|(_, heights)| heights.start..heights.end.min(node.local.get_next_height()));
         let read_heights = RangeSet::from_iter(read_heights.filter(|heights| !heights.is_empty()));
@@ -188,7 +201,9 @@ impl BodyFetcher {
         let local = &node.local;
         let iter_heights = |are_new: bool| {
             let epochs = needs.raw_epochs.iter().filter(move |&&epoch| {
-                local.lacks_only_new_bodies(epoch) == are_new && !needs.window.epochs.contains(&epoch)
+                local.lacks_only_new_bodies(epoch) == are_new
+                    && !needs.window.epochs.contains(&epoch)
+                    && !needs.buffered_epochs.contains(&epoch)
             });
             epochs.map(|&epoch| local.get_heights(epoch))
         };
@@ -212,6 +227,16 @@ impl BodyFetcher {
         ranges.extend(read_heights.into_iter().filter(|_| !peering.is_leaving()));
         ranges.extend(needs.handover_heights.iter().cloned());
         ranges.extend(local.iter_lost_unsealed_heights().filter(|_| local.role != Role::Full));
+        let stored_ranges = [&ranges[..], &self.deferred_heights].concat();
+        let buffered_ranges = self.read_buffer.list_missing_heights(
+            node,
+            actions,
+            &mut self.lengths,
+            streams,
+            &needs.buffered_epochs,
+            &stored_ranges,
+        );
+        ranges.extend(buffered_ranges);
         if let Some(height) = self.probe.get_active_height()
             && !ranges.iter().any(|heights| heights.contains(&height))
         {

@@ -14,6 +14,7 @@ mod offer_probe;
 mod partial_bodies;
 mod range_pages;
 pub(crate) mod raw_budget;
+mod read_buffer;
 pub(crate) mod readiness;
 mod scarce_bodies;
 mod window_fetch;

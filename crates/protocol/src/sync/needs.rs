@@ -45,6 +45,8 @@ const MAX_WAITING_PARTIAL_COUNT: usize = 2;
 pub(crate) struct Needs {
     pub(crate) coded_epochs: Vec<u64>,
     pub(crate) raw_epochs: Vec<u64>,
+    /// Those of `raw_epochs` that only streams need. Their bodies are not stored.
+    pub(crate) buffered_epochs: Vec<u64>,
     /// Its epochs are among `raw_epochs`. The caller selects them before [`Self::update`].
     pub(crate) window: WindowFetch,
     /// Those of `coded_epochs` that peers offer only raw, and for which the disk has no room outside its reserve.
@@ -64,8 +66,9 @@ pub(crate) struct Needs {
     header_progress: Option<(u64, Duration)>,
     /// Those of both lists that are unavailable, or that only slow consumers claim. Background work ignores them.
     pub(crate) idle_epochs: RangeSet<u64>,
-    /// The first epoch that is fetched only raw with its numbers of missing bodies and of pieces, and since when those hold.
-    raw_progress: Option<((u64, u64, u32), Duration)>,
+    /// The first epoch that is fetched only raw with its numbers of missing bodies, of pieces and of buffered responses, and
+    /// since when those hold.
+    raw_progress: Option<((u64, u64, u32, u64), Duration)>,
     raw_distrusted_until: Duration,
     /// Since when the epoch of `raw_progress` has been the first.
     raw_started_at: Duration,
@@ -121,7 +124,7 @@ impl Needs {
         )
         .filter(|&epoch| !streams.is_epoch_unscanned(&node.local, epoch));
         let checked_epoch = self.checked_epoch.filter(|&epoch| !node.local.has_all_bodies(epoch));
-        let store_epochs = checked_epoch.into_iter().chain(store_epochs);
+        let store_epochs = Vec::from_iter(checked_epoch.into_iter().chain(store_epochs));
         let Admission { whole_epochs, read_ranges, idle_epochs, lingering_epochs, disk_epoch, spare_bytes } =
             admit_epochs(
                 node,
@@ -129,7 +132,7 @@ impl Needs {
                 streams,
                 rebuild,
                 slices,
-                store_epochs,
+                store_epochs.iter().copied(),
                 &self.window.epochs,
                 &self.preemption,
             );
@@ -138,6 +141,7 @@ impl Needs {
         self.idle_epochs = idle_epochs.into_iter().map(|epoch| epoch..epoch + 1).collect();
         (self.coded_epochs, self.raw_epochs, self.reads.ranges) = (Vec::new(), Vec::new(), read_ranges);
         self.reserve_blocked_epochs.clear();
+        self.buffered_epochs.clear();
         self.raw_epochs.extend(self.window.epochs.iter().cloned().flatten());
         let are_peers_loaded = !whole_epochs.is_empty()
             && (fetcher.peers.are_loaded() || are_holders_loaded(node, peering, fetcher));
@@ -193,6 +197,10 @@ impl Needs {
                     && may_fetch_raw(node, peering, fetcher, epoch, &self.raw_epochs, is_queued)
             {
                 self.raw_epochs.push(epoch);
+                let is_stored = store_epochs.contains(&epoch) || is_retained(epoch);
+                if !is_stored && can_buffer_epoch(node, fetcher, streams, deferred_epochs, epoch) {
+                    self.buffered_epochs.push(epoch);
+                }
             }
         }
         // An epoch that was just sealed can be encoded and pruned only once it is whole, and its last bodies take no
@@ -274,6 +282,7 @@ impl Needs {
             epoch,
             epochs.clone().map(|epoch| node.local.count_missing_bodies(epoch)).sum(),
             epochs.map(|epoch| bodies.count_pieces(node.local.get_heights(epoch))).sum(),
+            if self.buffered_epochs.contains(&epoch) { bodies.read_buffer.response_count } else { 0 },
         );
         if self.raw_progress.is_none_or(|((last_epoch, ..), _)| last_epoch != epoch) {
             self.raw_started_at = now;
@@ -350,6 +359,21 @@ fn iter_store_epochs(
         local.has_slice(epoch) && node.get_proof(epoch).is_none() && can_complete()
     });
     missing_slices.chain(partial_epochs.take(MAX_OPEN_EPOCHS)).filter(|&epoch| !local.has_all_bodies(epoch))
+}
+
+/// Whether the raw bodies of `epoch` would only serve the API's streams. A part of them completes a peel only from the store.
+fn can_buffer_epoch(
+    node: &NodeState,
+    fetcher: &Fetcher,
+    streams: &Streams,
+    deferred_epochs: &RangeSet<u64>,
+    epoch: u64,
+) -> bool {
+    let local = &node.local;
+    (local.has_slice(epoch) || deferred_epochs.contains(&epoch))
+        && !local.get_raw_epochs().contains(&epoch)
+        && !streams.iter_windows(local).any(|window| window.is_output && window.whole_epochs.contains(&epoch))
+        && (is_offered_raw(node, fetcher, epoch) || node.list_exempt_epochs().contains(&epoch))
 }
 
 /// Whether the epoch is still being relayed, or is offered raw while few droplets are.

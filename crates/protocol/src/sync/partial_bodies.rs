@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use super::read_buffer::ReadBuffer;
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
 use crate::wire::event::Actions;
@@ -96,12 +97,13 @@ impl PartialBodies {
         fetcher: &Fetcher,
         actions: &mut Actions,
         load: Load,
+        read_buffer: &ReadBuffer,
     ) {
         let now = node.get_time();
         if now < self.next_offer_at {
             return;
         }
-        for (&height, body) in &mut self.bodies {
+        for (&height, body) in self.bodies.iter_mut().filter(|(height, _)| !read_buffer.contains(**height)) {
             let pieces = body.held_pieces;
             let new_pieces = pieces & !std::mem::replace(&mut body.offered_pieces, pieces);
             if new_pieces == 0 {

@@ -55,6 +55,8 @@ pub enum Job {
         heights: Range<u64>,
         /// The response.
         payload: Buffer,
+        /// Whether the bodies go to [`Inventory::buffered_heights`] instead of the store.
+        is_buffered: bool,
     },
     /// Verify the response to a [`Request::Bodies`] for one body, and discard it. Gives [`Outcome::BodiesStored`].
     VerifyBody {
@@ -76,7 +78,11 @@ pub enum Job {
         index: u8,
         /// The response.
         payload: Buffer,
+        /// Whether the complete body goes to [`Inventory::buffered_heights`] instead of the store.
+        is_buffered: bool,
     },
+    /// Free these of [`Inventory::buffered_heights`]. It has no outcome.
+    DiscardBufferedBodies(RangeSet<u64>),
     /// Free the pieces of the body at this height, in order with [`Job::StorePiece`]. It has no outcome.
     DiscardPieces(u64),
     /// Create an epoch's decoder, with the symbols that the stored raw bodies fill. Gives [`Outcome::DecoderOpened`].
@@ -327,6 +333,8 @@ pub struct Inventory {
     pub anchor_height: Option<u64>,
     /// The heights whose raw body is stored.
     pub raw_heights: RangeSet<u64>,
+    /// The heights whose body is in memory only for a delivery with [`BlockOrigin::Raw`]. No peer is offered it.
+    pub buffered_heights: RangeSet<u64>,
     /// The heights whose raw body damage has removed, outside `saved_epochs`.
     pub lost_heights: RangeSet<u64>,
     /// The epochs that the node serves from the files of an archive. They are among `raw_heights`, and are never pruned.

@@ -4,11 +4,12 @@ use std::ops::Range;
 
 use cistern_code::{BufferPool, DecodeEvent, Decoder, DropletId, SliceId, SourceId};
 use cistern_protocol::{
-    BlockOrigin, CopyId, Job, JobError, LocalError, OpenedDecoder, Outcome, PieceMask, Refusal, Request,
-    Sample,
+    BlockOrigin, CopyId, Inventory, Job, JobError, LocalError, OpenedDecoder, Outcome, PieceMask, Refusal,
+    Request, Sample,
 };
 use cistern_scenario::checks::ViolationKind;
 use rand::RngExt;
+use rangemap::RangeSet;
 
 use super::Executor;
 use super::pool::{append_proof, verify_proof};
@@ -54,10 +55,11 @@ impl Executor {
                     result: disk.map(|()| lengths.collect()),
                 }
             }
-            Job::StoreBodies { source, heights, payload } => {
+            Job::StoreBodies { source, heights, payload, is_buffered } => {
                 let result = disk.map_err(JobError::Local);
-                let result =
-                    result.and_then(|()| store_bodies(context, &heights, Payload::from_buffer(&payload)));
+                let result = result.and_then(|()| {
+                    store_bodies(context, &heights, Payload::from_buffer(&payload), is_buffered)
+                });
                 Outcome::BodiesStored { source, heights, result }
             }
             Job::VerifyBody { source, height, payload } => {
@@ -65,11 +67,18 @@ impl Executor {
                 let result = verify_bodies(context, &heights, Payload::from_buffer(&payload));
                 Outcome::BodiesStored { source, heights, result }
             }
-            Job::StorePiece { source, height, index, payload } => {
+            Job::StorePiece { source, height, index, payload, is_buffered } => {
                 let result = disk.map_err(JobError::Local);
-                let result = result
-                    .and_then(|()| self.store_piece(context, height, index, Payload::from_buffer(&payload)));
+                let result = result.and_then(|()| {
+                    self.store_piece(context, height, index, Payload::from_buffer(&payload), is_buffered)
+                });
                 Outcome::PieceStored { source, height, index, result }
+            }
+            Job::DiscardBufferedBodies(heights) => {
+                heights
+                    .into_iter()
+                    .for_each(|heights| context.store.inventory.buffered_heights.remove(heights));
+                return None;
             }
             Job::DiscardPieces(height) => {
                 self.partial_bodies.remove(&height);
@@ -301,9 +310,11 @@ impl Executor {
         height: u64,
         index: u8,
         payload: Payload,
+        is_buffered: bool,
     ) -> Result<PieceMask, JobError> {
         assert!(height < context.store.header_count, "the body at height {height} has no stored header");
-        let (chain, raw_heights) = (&context.world.chain, &mut context.store.inventory.raw_heights);
+        let (chain, raw_heights) =
+            (&context.world.chain, select_heights(&mut context.store.inventory, is_buffered));
         if payload != chain.encode_piece(height, index).expect("the protocol uses the same layout") {
             context.counters[Counter::LieBytes] += payload.byte_count;
             return Err(JobError::Lie(format!("false piece {index} of height {height}")));
@@ -331,7 +342,10 @@ impl Executor {
         origin: BlockOrigin,
     ) -> Result<(), LocalError> {
         let is_held = match origin {
-            BlockOrigin::Raw => context.store.has_bodies(heights),
+            BlockOrigin::Raw => {
+                context.store.has_bodies(heights)
+                    || context.store.inventory.buffered_heights.gaps(heights).next().is_none()
+            }
             BlockOrigin::Cache(epoch) => {
                 let layout = &context.world.chain.get_epoch(epoch).layout;
                 let mut symbols = heights.clone().flat_map(|height| layout.get_symbol_range(height));
@@ -398,12 +412,21 @@ fn verify_bodies(context: &mut JobContext, heights: &Range<u64>, payload: Payloa
     Ok(())
 }
 
-fn store_bodies(context: &mut JobContext, heights: &Range<u64>, payload: Payload) -> Result<(), JobError> {
+fn select_heights(inventory: &mut Inventory, is_buffered: bool) -> &mut RangeSet<u64> {
+    if is_buffered { &mut inventory.buffered_heights } else { &mut inventory.raw_heights }
+}
+
+fn store_bodies(
+    context: &mut JobContext,
+    heights: &Range<u64>,
+    payload: Payload,
+    is_buffered: bool,
+) -> Result<(), JobError> {
     verify_bodies(context, heights, payload)?;
     if context.store.has_bodies(heights) {
         context.counters[Counter::DuplicateBytes] += payload.byte_count;
     }
-    context.store.inventory.raw_heights.insert(heights.clone());
+    select_heights(&mut context.store.inventory, is_buffered).insert(heights.clone());
     Ok(())
 }
 

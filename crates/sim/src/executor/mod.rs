@@ -137,7 +137,7 @@ fn estimate_cost(chain: &Chain, job: &Job) -> (Worker, u64) {
         | Job::StoreBodies { payload, .. }
         | Job::VerifyBody { payload, .. }
         | Job::StorePiece { payload, .. } => (Worker::Chain, payload.len() as u64 / STORE_BYTES_PER_NS),
-        Job::LoadBodyLengths(_) | Job::DiscardPieces(_) => (Worker::Chain, 0),
+        Job::LoadBodyLengths(_) | Job::DiscardPieces(_) | Job::DiscardBufferedBodies(_) => (Worker::Chain, 0),
         Job::OpenDecoder { .. } | Job::OpenDiskDecoder { .. } | Job::CloseDecoder(_) | Job::Read(_) => {
             (Worker::Decode, 0)
         }

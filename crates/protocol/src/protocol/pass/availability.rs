@@ -40,7 +40,7 @@ impl Protocol {
             let epoch = local.find_epoch(height);
             let coded_index = needs.coded_epochs.iter().position(|&coded_epoch| coded_epoch == epoch);
             if height >= local.get_next_height()
-                || local.get_inventory().raw_heights.contains(&height)
+                || local.find_deliverable_heights(height).is_some()
                 || node.slice_backlog.contains(epoch)
                 || rebuild.is_complete(epoch)
                 || (coded_index.is_none() && deferred_epochs.contains(&epoch))

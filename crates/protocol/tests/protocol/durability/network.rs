@@ -556,6 +556,14 @@ impl Network {
                 let result = if payload[0] == 0 { Ok(()) } else { Err(JobError::Lie("false body".into())) };
                 Outcome::BodiesStored { source, heights: height..height + 1, result }
             }
+            Job::StoreBodies { source, heights, is_buffered: true, .. } => {
+                self.inventory.buffered_heights.insert(heights.clone());
+                Outcome::BodiesStored { source, heights, result: Ok(()) }
+            }
+            Job::DiscardBufferedBodies(heights) => {
+                heights.into_iter().for_each(|heights| self.inventory.buffered_heights.remove(heights));
+                return None;
+            }
             Job::StoreBodies { source, heights, .. } => {
                 if self.is_disk_limited
                     && let Some(count) = &mut self.inventory.spare_epoch_count

@@ -99,3 +99,31 @@ fn storage_node_waits_for_a_copy_only_from_the_seal_on() {
         assert_eq!(network.run_for(20).get_status().missing_slice_count, expected_count);
     }
 }
+
+#[test]
+fn storage_node_keeps_the_unsealed_bodies_of_a_stream_in_memory_until_they_are_delivered() {
+    let mut network = create_storage_network(2, Role::Storage);
+    network.stored.epochs.pop();
+    network.inventory.slice_epochs = create_set(0..1);
+    connect_storage_nodes(network.restart_node()).add_raw_holders(200..201, Honest);
+    let stream = StreamId(1);
+    network.events.push(Event::StreamOpened { stream, heights: 2..4 });
+    assert_eq!(network.run_for(3).inventory.buffered_heights, create_set(2..4));
+    network.events.push(Event::Outcome(Outcome::Delivered { stream, next_height: 3, result: Ok(()) }));
+    assert_eq!(network.run_for(1).inventory.buffered_heights, create_set(3..4));
+    network.events.push(Event::StreamClosed(stream));
+    assert!(network.run_for(1).inventory.buffered_heights.is_empty());
+    assert!(network.inventory.raw_heights.is_empty());
+    assert_eq!(network.requests, [Request::Bodies { heights: 2..4 }]);
+}
+
+#[test]
+fn stream_stores_no_body_of_a_saved_epoch_that_one_peer_offers_raw() {
+    let epochs = create_set(0..20);
+    let inventory = Inventory { slice_epochs: epochs.clone(), saved_epochs: epochs, ..Inventory::default() };
+    let mut network = Network::new(20, inventory);
+    network.add_raw_holders(0..1, Honest).add_records(10..20);
+    network.events.push(Event::StreamOpened { stream: StreamId(1), heights: 4..40 });
+    assert_eq!(network.run_for(10).inventory.buffered_heights, create_set(4..6));
+    assert!(network.inventory.raw_heights.is_empty());
+}
