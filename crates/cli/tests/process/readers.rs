@@ -209,7 +209,10 @@ fn ready_node_never_refuses_a_read_of_the_next_block() {
     let heights = 115..127;
     for _ in 0..10 {
         let workspace = Workspace::new(heights.end);
-        let node = &start_source(&workspace, heights.start, "");
+        let node = &start_source(&workspace, 100, "");
+        let post_block =
+            |height| assert_eq!(node.post_blocks(workspace.chain.encode_certified_record(height)).0, 200);
+        (100..heights.start).for_each(post_block);
         node.wait_for_status(|status| status["ready"] == true);
         let poll_blocks = |path: &str| {
             let mut height = heights.start;
@@ -223,9 +226,7 @@ fn ready_node_never_refuses_a_read_of_the_next_block() {
             for path in ["/v1/headers/", "/v1/blocks/", "/v1/blocks?from="].repeat(2) {
                 scope.spawn(|| poll_blocks(path));
             }
-            for height in heights.clone() {
-                assert_eq!(node.post_blocks(workspace.chain.encode_certified_record(height)).0, 200);
-            }
+            heights.clone().for_each(post_block);
         });
     }
 }

@@ -87,7 +87,7 @@ pub struct Protocol {
     peer_need: PeerNeed,
     /// False for a node that has no seeds and has never had a peer, which may be ready on its own clock.
     expects_peers: bool,
-    /// Since when a storage node has had few outbound peers.
+    /// Since when a storage node has had few dialable peers.
     few_peers_since: Option<Duration>,
     schedule: Schedule,
     started_at: Duration,

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use crate::protocol::Protocol;
 use crate::state::config::Role;
+use crate::state::holders::is_dialable;
 use crate::sync::raw_budget::{OfferVerdict, judge_raw_offers};
 
 /// A network that saves its epochs keeps fewer than this many of them unsaved.
 const MAX_UNSAVED_EPOCH_COUNT: u64 = 3;
 /// The least time between the censuses that the raw offers of most drawn full nodes cause. One liar can be that majority.
 const CENSUS_INTERVAL: Duration = Duration::from_mins(10);
-/// Those offers need no census once the node has filled at most half of its outbound connections for this long.
+/// Those offers need no census once the dialable peers have been at most half of `idle_outbound_count` for this long.
 const FEW_PEERS_DELAY: Duration = Duration::from_secs(2);
 
 impl Protocol {
@@ -28,7 +29,8 @@ impl Protocol {
             peering.count_known_addresses() < node.config.coding.min_saved_slices as usize;
         let is_network_small =
             has_few_addresses && (node.local.role == Role::Full || peering.has_finished_discovery());
-        let has_few_peers = 2 * peering.get_outbound_count() <= node.config.peering.idle_outbound_count;
+        let dialable_count = fetcher.peers.iter().filter(|(_, peer)| is_dialable(peering, peer)).count();
+        let has_few_peers = 2 * dialable_count <= node.config.peering.idle_outbound_count;
         *few_peers_since = has_few_peers.then(|| few_peers_since.unwrap_or(node.get_time()));
         let lacks_peers = few_peers_since.is_some_and(|since| node.get_time() >= since + FEW_PEERS_DELAY);
         // The two newest epochs of an audit may have been saved since. The third stands for all later ones.

@@ -68,8 +68,14 @@ fn drawn_raw_offer_changes_the_role_of_a_storage_node_soon_after_the_holders_hav
     connect_storage_nodes(&mut network).add_raw_holders(200..201, Honest).run_for(60);
     // The other dials stay in progress, so the known addresses still suffice.
     network.listeners.retain(|&index, _| index < 25);
-    network.run_for(650).add_raw_holders(201..202, Honest);
-    assert_eq!(network.run_for(60).get_status().acting_role, Role::Full);
+    // The rotation of peers replaces an idle one, so the full node is dialed again each minute.
+    let is_full = (0..15).any(|_| {
+        let connection = network.add_peer(201, Honest, None, true, true);
+        let is_full = (0..60).any(|_| network.run_for(1).get_status().acting_role == Role::Full);
+        network.events.push(Event::Disconnected(connection));
+        is_full
+    });
+    assert!(is_full);
 }
 
 #[test]
