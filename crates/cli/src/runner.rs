@@ -16,6 +16,8 @@ use crate::signals::{StopSignals, is_stop_requested};
 pub(crate) const EPHEMERAL_API_ADDRESS: SocketAddr =
     SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
 
+const BLOCKING_TASK_INTERVAL: Duration = Duration::from_secs(20);
+
 /// Everything that starts a node.
 #[derive(Clone)]
 pub(crate) struct NodeRunner {
@@ -39,8 +41,10 @@ impl NodeRunner {
         limit_allocator_arenas(self.config.memory_limit_bytes);
         let runtime = tokio::runtime::Builder::new_current_thread()
             .on_thread_park(cistern_node::moderate_wake_ups)
+            .thread_keep_alive(BLOCKING_TASK_INTERVAL * 3 / 2)
             .enable_all()
             .build()?;
+        runtime.spawn(keep_blocking_thread());
         let result = runtime.block_on(self.supervise_node(task));
         // A DNS lookup or the opening of a FIFO may still block a pool thread.
         runtime.shutdown_background();
@@ -84,6 +88,14 @@ impl NodeRunner {
             signal_name = signals.receive() => bail!("{signal_name} interrupted the shutdown"),
         }
         result
+    }
+}
+
+/// `spawn_blocking` panics if its pool is empty and no thread can start, so one thread must never time out.
+async fn keep_blocking_thread() {
+    loop {
+        tokio::time::sleep(BLOCKING_TASK_INTERVAL).await;
+        tokio::task::spawn_blocking(|| {});
     }
 }
 

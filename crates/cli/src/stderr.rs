@@ -14,7 +14,7 @@ type Task = Box<dyn FnOnce() + Send>;
 static QUEUED_COUNT: AtomicUsize = AtomicUsize::new(0);
 static QUEUE: LazyLock<mpsc::Sender<Task>> = LazyLock::new(|| {
     let (sender, tasks) = mpsc::channel::<Task>();
-    std::thread::spawn(|| {
+    _ = std::thread::Builder::new().spawn(|| {
         for task in tasks {
             task();
             QUEUED_COUNT.fetch_sub(1, Ordering::Relaxed);
@@ -28,10 +28,13 @@ pub(crate) fn is_queue_full() -> bool {
     QUEUED_COUNT.load(Ordering::Relaxed) >= MAX_QUEUED_COUNT
 }
 
-/// Runs `task` after the earlier ones, and never blocks.
+/// Runs `task` after the earlier ones. It blocks only if the thread of the queue could not start.
 pub(crate) fn queue_task(task: impl FnOnce() + Send + 'static) {
     QUEUED_COUNT.fetch_add(1, Ordering::Relaxed);
-    _ = QUEUE.send(Box::new(task));
+    if let Err(mpsc::SendError(task)) = QUEUE.send(Box::new(task)) {
+        task();
+        QUEUED_COUNT.fetch_sub(1, Ordering::Relaxed);
+    }
 }
 
 /// Waits for the queued tasks, for at most `FLUSH_TIMEOUT`.

@@ -27,6 +27,7 @@ mod soliton;
 mod solve;
 pub mod statement;
 mod symbol;
+mod thread_pool;
 mod xor;
 
 pub use buffer::{Buffer, BufferPool};
@@ -59,4 +60,5 @@ pub use peel::{DropletIndex, PeelGraph, Plan, PlanStep};
 pub use proven::ProvenDroplet;
 pub use sample::DropletSample;
 pub use symbol::{SymbolVerifier, VerifiedSymbol};
+pub use thread_pool::prepare_thread_pool;
 pub use xor::xor_into;

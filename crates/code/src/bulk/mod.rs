@@ -93,6 +93,8 @@ pub(crate) fn encode_striped(sources: &[&[u8]], rows: &[&[SymbolIndex]], outputs
             .for_each(|(stripe, chunk)| stripe.push(chunk));
     }
     #[cfg(feature = "parallel")]
+    crate::prepare_thread_pool();
+    #[cfg(feature = "parallel")]
     let stripes = stripes.into_par_iter();
     #[cfg(not(feature = "parallel"))]
     let stripes = stripes.into_iter();
@@ -113,6 +115,8 @@ pub(crate) fn encode_striped(sources: &[&[u8]], rows: &[&[SymbolIndex]], outputs
 pub(crate) fn hash_striped(sources: &[&[u8]], rows: &[&[SymbolIndex]], pool: &BufferPool) -> Vec<[u8; 32]> {
     let (matrix, symbol_bytes) = (Matrix::new(rows, sources.len()), sources[0].len());
     let stripe_indices = 0..symbol_bytes.div_ceil(HASH_STRIPE_BYTES);
+    #[cfg(feature = "parallel")]
+    crate::prepare_thread_pool();
     #[cfg(feature = "parallel")]
     let stripe_indices = stripe_indices.into_par_iter();
     let hash_stripe = |index| {

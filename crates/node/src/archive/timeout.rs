@@ -24,7 +24,7 @@ impl TimedReader {
         Self { worker: Worker::new("archive-read", MAX_THREAD_COUNT), pending_reads: Arc::default() }
     }
 
-    /// Runs `read` on another thread. Fails after `READ_TIMEOUT`, or at once while an earlier read of the file with
+    /// Runs `read` on another thread, if one can start. Fails after `READ_TIMEOUT`, or at once while an earlier read of the file with
     /// `file_index` is overdue.
     pub(super) fn run_read<T: Send + 'static>(
         &self,
@@ -39,12 +39,16 @@ impl TimedReader {
         {
             return Err(create_error());
         }
+        if self.worker.ensure_thread().is_err() {
+            drop(pending_reads);
+            return Ok(read());
+        }
         let ((sender, receiver), shared_reads) = (mpsc::channel(), self.pending_reads.clone());
         self.worker.push_task(move || {
             let result = read();
             shared_reads.lock().retain(|pending| *pending != entry);
             _ = sender.send(result);
-        })?;
+        });
         pending_reads.push(entry);
         drop(pending_reads);
         receiver.recv_timeout(READ_TIMEOUT).map_err(|_| create_error())

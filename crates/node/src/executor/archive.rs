@@ -101,6 +101,7 @@ impl ArchiveServer {
             self.archive.record_fault(&context.store, fault.clone());
             fault.into()
         })?;
+        cistern_code::prepare_thread_pool();
         let slices = droplets.into_par_iter().chunks(SLICE_DROPLET_COUNT as usize);
         let hash_slice = |droplets: Vec<VerifiedDroplet>| {
             let hashes = hash_droplets(&droplets);

@@ -157,9 +157,7 @@ impl Context {
         task: impl FnOnce(&Arc<Self>) + Send + 'static,
     ) {
         let context = Arc::clone(self);
-        if let Err(error) = worker.push_task(move || task(&context)) {
-            self.report_fatal(format!("cannot start a worker thread: {error}"));
-        }
+        worker.push_task(move || task(&context));
     }
 
     /// Reports what a job changed in the store, which must precede the job's outcome. Even a read changes

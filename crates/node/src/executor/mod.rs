@@ -18,7 +18,7 @@
 //! | `archive-read` | up to 16 | the other workers' reads of the archive, which they await only until a timeout |
 //! | `maintenance` | up to 2 | the scrub and the periodic sync; repairs from the archive |
 //!
-//! A thread starts with its first task. `journal/executor-threads.md` has the measurements.
+//! A thread starts with its first task, except that of `chain`. `journal/executor-threads.md` has the measurements.
 
 mod archive;
 mod archive_repair;
@@ -157,6 +157,10 @@ impl Executor {
             maintenance::run_maintenance(context, &stop_signal)
         });
         let chain_worker = Arc::new(Worker::new("chain", 1));
+        // The first is never idle. The second can run the tasks of all other workers, if no further thread starts.
+        if let Err(error) = maintenance_worker.ensure_thread().and_then(|()| chain_worker.ensure_thread()) {
+            context.report_fatal(format!("cannot start a worker thread: {error}"));
+        }
         let (repair_stop_sender, stop_signal) = mpsc::channel();
         if let Some(archive) = context.options.archive.clone() {
             let chain_worker = chain_worker.clone();

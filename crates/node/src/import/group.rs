@@ -68,6 +68,7 @@ impl RecordGroup {
             next_verifier.push_header(ledger, prefix.header.clone(), None).ok()?;
         }
         next_verifier.push_header(ledger, last.header.clone(), last.certificate.clone()).ok()?;
+        cistern_code::prepare_thread_pool();
         let certificates = others.par_iter().filter_map(|(RecordPrefix { header, certificate, .. }, _)| {
             Some(
                 VerifiedCertificate::verify(ledger, verifier.get_validators(), header, certificate.clone()?)

@@ -88,15 +88,12 @@ impl IoThreads {
     }
 
     pub(super) fn has_capacity(&self) -> bool {
-        self.is_rate_high && self.get_lent_count() < MAX_TURNS_PER_THREAD * self.thread_count
+        self.is_rate_high
+            && self.get_lent_count() < MAX_TURNS_PER_THREAD * self.thread_count
+            && self.worker.ensure_thread().is_ok()
     }
 
-    /// Fails, and drops `connection`, if no thread can start.
-    pub(super) fn lend_connection(
-        &mut self,
-        mut connection: Connection,
-        shared: &SharedIo,
-    ) -> std::io::Result<()> {
+    pub(super) fn lend_connection(&mut self, mut connection: Connection, shared: &SharedIo) {
         let (id, runtime, sender) = (connection.id, Handle::current(), self.sender.clone());
         let (budget, counters) = (shared.receive_budget.clone(), shared.counters.clone());
         self.worker.push_task(move || {
@@ -104,9 +101,8 @@ impl IoThreads {
             let (_guard, mut events) = (runtime.enter(), Vec::new());
             let result = run_turn(&mut connection, budget, counters, &mut events);
             _ = sender.send(FinishedTurn { connection, events, result });
-        })?;
+        });
         self.deferred_calls.insert(id, Vec::new());
-        Ok(())
     }
 
     /// Returns the next connection whose turn has ended, and the calls that have waited for it.

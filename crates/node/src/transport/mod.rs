@@ -362,9 +362,7 @@ impl Transport {
             let Some(connection) = self.connections.get_mut(&id) else { continue };
             if may_lend && self.threads.has_capacity() && connection.has_bulk_input() {
                 let connection = self.connections.remove(&id).expect("it was found above");
-                if let Err(error) = self.threads.lend_connection(connection, &self.shared) {
-                    self.abort_connection(id, &error.into());
-                }
+                self.threads.lend_connection(connection, &self.shared);
                 continue;
             }
             let first_event_index = self.events.len();

@@ -155,7 +155,10 @@ impl Store {
             let byte_count: usize = checks.iter().map(|check| check.2.0.len()).sum();
             let results: Vec<_> = match byte_count < MIN_PARALLEL_BYTES {
                 true => checks.iter().map(run_check).collect(),
-                false => checks.par_iter().map(run_check).collect(),
+                false => {
+                    cistern_code::prepare_thread_pool();
+                    checks.par_iter().map(run_check).collect()
+                }
             };
             verified.extend(results.into_iter().collect::<Result<Vec<_>>>()?);
         }

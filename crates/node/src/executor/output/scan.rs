@@ -108,6 +108,7 @@ impl Scanner {
             records.push((offset, cursor.clone(), prefix, body));
             cursor.advance(ledger, header);
         }
+        cistern_code::prepare_thread_pool();
         let invalid_index = records.par_iter().position_first(|(end_offset, cursor, prefix, body)| {
             *end_offset > self.reader.file_bytes
                 || self.is_certificate_zeroed(*end_offset, prefix)

@@ -3,7 +3,6 @@
 use std::sync::mpsc;
 
 use cistern_ledger::VerifiedBody;
-use cistern_protocol::LocalError;
 use cistern_protocol::memory::has_submit_reserve;
 use cistern_store::{Store, StoreError};
 
@@ -39,13 +38,14 @@ impl BodyWriter<'_> {
     ) -> Result<(), SubmitError> {
         self.finish_writes()?;
         let write_all = move |store: &Store| bodies.into_iter().try_for_each(|body| store.write_body(&body));
-        if !may_defer || !has_submit_reserve(self.context.options.decode_budget_bytes) {
+        if !may_defer
+            || !has_submit_reserve(self.context.options.decode_budget_bytes)
+            || self.worker.ensure_thread().is_err()
+        {
             return Ok(write_all(&self.context.store).map_err(BlockError::from)?);
         }
         let (store, (sender, receiver)) = (self.context.store.clone(), mpsc::channel());
-        self.worker
-            .push_task(move || _ = sender.send(write_all(&store)))
-            .map_err(|error| LocalError(format!("cannot start a worker thread: {error}")))?;
+        self.worker.push_task(move || _ = sender.send(write_all(&store)));
         self.pending_result = Some(receiver);
         Ok(())
     }
