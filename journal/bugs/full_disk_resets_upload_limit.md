@@ -15,6 +15,10 @@ row.
 | Responses between two counts | The sockets took them all, so small limits reserved up to half. | Payloads end exactly at 15/16 of any limit. |
 | 4.4 MB against 3 among 230 nodes | The node's own requests and announcements continued beyond the limit. | Just below the limit, the transport sends nothing. Dials wait instead of failing, so no address is forgotten. |
 
+**What failed.** A node that sends nothing needs peers to learn that a long stop has ended its month, so half of the last
+bytes are kept for that. At first any later date released them. `own_traffic_exceeds_upload_limit.py` showed that one start with a
+wrong date then used them up. They now need a date by which the limit has lapsed, and that no peers have contradicted.
+
 **Rejected.** A field of the superblock needs no free space either, but fbac5cc6 would take such a superblock for damaged after a
 rollback. The clock confirmation of readiness only excludes a time that is too early, and a date in the future does the harm here.
 

@@ -226,12 +226,9 @@ impl Driver {
             self.next_clock_check = self.now.monotonic + CLOCK_CHECK_INTERVAL;
             let max_error_ms = read_max_clock_error_ms(self.node.clock_offset_ms);
             batch.events.extend(max_error_ms.map(|max_error_ms| Event::ClockSynchronized { max_error_ms }));
-            if let Some(meter) = &mut self.node.upload_meter
-                && (max_error_ms.is_some_and(|error_ms| error_ms <= MAX_DATE_ERROR_MS)
-                    || self.node.protocol.is_time_shared_by_peers(self.now, MAX_DATE_ERROR_MS))
-            {
-                meter.confirm_time(self.now);
-            }
+            self.review_date(max_error_ms);
+        } else if self.node.upload_meter.as_ref().is_some_and(|meter| meter.awaits_confirmation(self.now)) {
+            self.review_date(None);
         }
         self.count_uploads();
         for event in batch.events {
@@ -320,7 +317,10 @@ impl Driver {
         match command {
             Command::GetStatus(reply) => _ = reply.send(self.get_status()),
             Command::ListPeers(reply) => _ = reply.send(self.node.protocol.list_peers(self.now)),
-            Command::SetMappedPort(port) => self.node.protocol.set_mapped_port(port),
+            Command::SetMapping(port, ip) => {
+                self.node.protocol.set_mapped_port(port);
+                self.node.protocol.set_gateway_ip(ip);
+            }
             Command::RecheckDialability => self.node.protocol.recheck_dialability(),
             Command::FinishUploadSave(is_saved) => {
                 self.node.upload_meter.iter_mut().for_each(|meter| meter.finish_save(self.now, is_saved));
@@ -437,6 +437,18 @@ impl Driver {
             _ = open.result.send(result);
             self.node.executor.remove_stream(stream);
             self.node.protocol.handle_event(self.now, Event::StreamClosed(stream));
+        }
+    }
+
+    /// Tells the upload meter what the kernel, whose bound is `max_error_ms`, or else the peers hold of the date.
+    fn review_date(&mut self, max_error_ms: Option<u64>) {
+        let Some(meter) = &mut self.node.upload_meter else { return };
+        let is_synchronized = max_error_ms.is_some_and(|error_ms| error_ms <= MAX_DATE_ERROR_MS);
+        let verdict = is_synchronized.then_some(true);
+        match verdict.or_else(|| self.node.protocol.is_time_shared_by_peers(self.now, MAX_DATE_ERROR_MS)) {
+            Some(true) => meter.confirm_time(self.now),
+            Some(false) => meter.is_date_refuted = true,
+            None => {}
         }
     }
 

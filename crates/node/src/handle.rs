@@ -104,7 +104,8 @@ impl<Source: Read + Seek + Send> RecordSource for Source {}
 pub(crate) enum Command {
     GetStatus(oneshot::Sender<NodeStatus>),
     ListPeers(oneshot::Sender<Vec<PeerSummary>>),
-    SetMappedPort(Option<u16>),
+    /// The external port, and the external address if the gateway reports it.
+    SetMapping(Option<u16>, Option<std::net::IpAddr>),
     RecheckDialability,
     /// Whether the save of the upload meter has succeeded.
     FinishUploadSave(bool),

@@ -1,6 +1,6 @@
 //! One request for a mapping, by each protocol in turn.
 
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::{IpAddr, Ipv4Addr, SocketAddrV4};
 use std::num::NonZeroU16;
 use std::time::{Duration, Instant};
 
@@ -32,6 +32,7 @@ pub(super) struct Gateway {
 
 pub(super) struct Mapping {
     pub(super) external_port: u16,
+    pub(super) external_ip: Option<IpAddr>,
     pub(super) granted_at: Instant,
     pub(super) lifetime: Duration,
     lease: Lease,
@@ -69,7 +70,10 @@ impl Gateway {
         let result =
             natpmp::port_mapping(self.ip.into(), InternetProtocol::Tcp, internal_port, options).await;
         let pmp_error = match result.map_err(Error::from).and_then(Mapping::try_from) {
-            Ok(mapping) => return Ok(mapping),
+            Ok(mapping) => {
+                let external_ip = natpmp::external_address(self.ip.into(), Some(TIMEOUTS)).await;
+                return Ok(Mapping { external_ip: external_ip.ok().map(IpAddr::from), ..mapping });
+            }
             Err(error) => error,
         };
         // The same ports after a crash, so that permanent entries do not accumulate in the router.
@@ -85,9 +89,16 @@ impl Gateway {
         ports.extend(
             [self.local_address.port()].into_iter().chain(fallback_ports).filter(|&other| other != port),
         );
+        let external_ip = device.query_external_ip().await;
         let external_port = device.add_first_free_port(&ports, LIFETIME_S).await?;
         let lifetime = Duration::from_secs(LIFETIME_S.into());
-        Ok(Mapping { external_port, granted_at: Instant::now(), lifetime, lease: Lease::Upnp(device) })
+        Ok(Mapping {
+            external_port,
+            external_ip,
+            granted_at: Instant::now(),
+            lifetime,
+            lease: Lease::Upnp(device),
+        })
     }
 }
 
@@ -95,7 +106,12 @@ impl TryFrom<PortMapping> for Mapping {
     type Error = Error;
 
     fn try_from(lease: PortMapping) -> Result<Self, Error> {
+        let external_ip = match lease.mapping_type() {
+            PortMappingType::Pcp { external_ip, .. } => Some(external_ip.to_canonical()),
+            PortMappingType::NatPmp => None,
+        };
         Ok(Self {
+            external_ip,
             external_port: lease.external_port().get(),
             granted_at: Instant::now(),
             lifetime: check_lifetime(lease.lifetime())?,

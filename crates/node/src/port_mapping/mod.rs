@@ -104,7 +104,7 @@ impl PortMapper {
                         .take_if(|(_, mapping)| mapping.granted_at + mapping.lifetime <= started_at)
                         .is_some()
                     {
-                        _ = self.node.commands.send(Command::SetMappedPort(None));
+                        _ = self.node.commands.send(Command::SetMapping(None, None));
                     }
                     failure_count += 1;
                     get_retry_delay(failure_count, has_mapped)
@@ -122,18 +122,18 @@ impl PortMapper {
             return Ok(mapping.lifetime);
         }
         let mapping = gateway.request_mapping(self.external_port, self.secret_key).await?;
-        let Mapping { external_port, lifetime, .. } = mapping;
+        let Mapping { external_port, external_ip, lifetime, .. } = mapping;
         if self.current.is_none() || self.external_port != external_port {
             tracing::info!(gateway = %gateway.ip, external_port, "mapped a port by {}", mapping.get_protocol_name());
         }
         (self.external_port, self.current) = (external_port, Some((gateway, mapping)));
-        _ = self.node.commands.send(Command::SetMappedPort(Some(external_port)));
+        _ = self.node.commands.send(Command::SetMapping(Some(external_port), external_ip));
         Ok(lifetime)
     }
 
     async fn remove_mapping(&mut self) {
         let Some((gateway, mapping)) = self.current.take() else { return };
-        _ = self.node.commands.send(Command::SetMappedPort(None));
+        _ = self.node.commands.send(Command::SetMapping(None, None));
         // After a move of this host, the gateway's address may belong to a stranger.
         if find_route(gateway.ip) == Some(Route { source_ip: *gateway.local_address.ip(), gateway_ip: None })
         {

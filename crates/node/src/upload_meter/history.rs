@@ -70,19 +70,18 @@ impl UploadHistory {
         store.overwrite_blob(BLOB, &bytes).map_err(|_| error)
     }
 
-    pub(super) fn get_clock_ms(&self) -> u64 {
-        self.clock_ms
-    }
-
     pub(super) fn get_today(&self) -> u64 {
         self.clock_ms / MS_PER_DAY
     }
 
     pub(super) fn sum_monthly_bytes(&self) -> u64 {
-        self.daily_bytes
-            .range(self.get_today().saturating_sub(PAST_DAY_COUNT)..)
-            .map(|(_, bytes)| bytes)
-            .sum()
+        self.sum_bytes_at(self.clock_ms)
+    }
+
+    /// Returns the uploads that would count at `unix_ms`.
+    pub(super) fn sum_bytes_at(&self, unix_ms: u64) -> u64 {
+        let first_day = (unix_ms / MS_PER_DAY).saturating_sub(PAST_DAY_COUNT);
+        self.daily_bytes.range(first_day..).map(|(_, bytes)| bytes).sum()
     }
 
     pub(super) fn advance_clock(&mut self, elapsed_ms: u64) {

@@ -12,7 +12,7 @@ use std::time::Duration;
 use cistern_protocol::Now;
 use cistern_store::Store;
 
-use self::history::{MS_PER_DAY, UploadHistory};
+use self::history::UploadHistory;
 use crate::transport::UploadQuota;
 
 /// The error of the wall clock up to which the kernel or the peers confirm its date.
@@ -51,6 +51,8 @@ pub(crate) struct UploadMeter {
     pending_end: Option<u64>,
     next_save_at: Duration,
     has_save_failed: bool,
+    /// Whether peers have contradicted the wall clock since its last confirmation.
+    pub(crate) is_date_refuted: bool,
     state: State,
 }
 
@@ -85,17 +87,25 @@ impl UploadMeter {
         self.add_uploads(now, self.counted_bytes);
         let previous_day = self.history.get_today();
         self.history.confirm_time(now.unix_ms);
+        self.is_date_refuted = false;
         self.monthly_bytes = self.history.sum_monthly_bytes();
         if self.history.get_today() != previous_day {
             self.next_save_at = now.monotonic;
         }
     }
 
+    /// Whether the node is at its limit only if the wall clock is wrong, as after a long stop.
+    pub(crate) fn awaits_confirmation(&self, now: Now) -> bool {
+        let pause_bytes = self.limit_bytes - self.limit_bytes / RESERVE_DIVISOR;
+        self.monthly_bytes >= pause_bytes
+            && !self.is_date_refuted
+            && self.history.sum_bytes_at(now.unix_ms) < pause_bytes
+    }
+
     pub(crate) fn compute_quota(&self, now: Now) -> UploadQuota {
         let margin_bytes = (self.limit_bytes / MARGIN_DIVISOR).min(MAX_MARGIN_BYTES);
-        // After a stop, only peers may be able to confirm that uploads have expired. A little of the margin is for them.
-        let may_have_expired = now.unix_ms > self.history.get_clock_ms() + MS_PER_DAY;
-        let margin_bytes = if may_have_expired { margin_bytes / 2 } else { margin_bytes };
+        // Half of the margin is for reaching the peers that can confirm the date.
+        let margin_bytes = if self.awaits_confirmation(now) { margin_bytes / 2 } else { margin_bytes };
         UploadQuota {
             payloads_end: self.compute_end(self.limit_bytes / RESERVE_DIVISOR).min(self.saved_end),
             traffic_end: self.compute_end(margin_bytes),

@@ -1,3 +1,4 @@
+use super::history::MS_PER_DAY;
 use super::*;
 
 const FIRST_DAY: u64 = 20_000;
@@ -72,6 +73,9 @@ fn offline_node_reaches_peers_that_confirm_the_time_of_a_long_stop() {
     let (mut meter, now) = (restart_meter(&meter), create_now(0, FIRST_DAY + 32));
     assert_eq!(update_meter(&mut meter, now, false, 0), Some(true));
     assert_eq!(meter.compute_quota(now).traffic_end, 2 << 20);
+    assert_eq!(meter.compute_quota(create_now(0, FIRST_DAY + 2)).traffic_end, 0);
+    meter.is_date_refuted = true;
+    assert_eq!(meter.compute_quota(now).traffic_end, 0);
     assert_eq!(update_meter(&mut meter, now, true, 1), Some(false));
 }
 

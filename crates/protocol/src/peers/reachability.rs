@@ -47,6 +47,8 @@ pub(super) struct Reachability {
     pub ports: PortSelection,
     /// The local addresses of this host's routes to the seeds. They apply if peers may observe only a proxy.
     pub source_ips: Vec<IpAddr>,
+    /// The external address that the gateway reports. It applies if peers observe only a proxy.
+    gateway_ip: Option<IpAddr>,
     /// An observed address that peers could not dial, and that may thus belong to their proxy.
     failed_ip: Option<IpAddr>,
     /// The peer that was last asked to dial `failed_ip` again.
@@ -86,6 +88,7 @@ impl Reachability {
             second_record: None,
             ports: PortSelection::new(config.listen.map_or(0, |listen| listen.port())),
             source_ips: Vec::new(),
+            gateway_ip: None,
             failed_ip: None,
             retest_peer: None,
             is_update_due: true,
@@ -381,6 +384,10 @@ impl Peering {
         }
     }
 
+    pub(crate) fn set_gateway_ip(&mut self, ip: Option<IpAddr>) {
+        self.reachability.is_update_due |= std::mem::replace(&mut self.reachability.gateway_ip, ip) != ip;
+    }
+
     pub(crate) fn recheck_dialability(&mut self, now: Now) {
         self.reachability.restart_dial_backs(now.monotonic);
         self.reachability.ports.restart_tests();
@@ -504,13 +511,15 @@ impl Peering {
         is_started
     }
 
-    /// Returns the observed IP address, or else the current one, or else the source address toward peers behind a proxy.
+    /// Returns the observed IP address, or else the current one, or else this host's or its gateway's address toward
+    /// peers behind a proxy.
     fn elect_observed_ip(&self, now: Duration, is_accepted: impl Fn(&IpAddr) -> bool) -> Option<IpAddr> {
         let find_source_ip = || {
             let proxied =
                 self.connections.iter_joined().filter(|(_, connection)| is_behind_proxy(connection));
             let scope = proxied.map(|(_, connection)| Scope::from_ip(connection.info.address.ip())).max()?;
-            let mut source_ips = self.reachability.source_ips.iter().copied();
+            let mut source_ips =
+                self.reachability.source_ips.iter().copied().chain(self.reachability.gateway_ip);
             source_ips.find(|ip| is_accepted(ip) && Scope::from_ip(*ip) == scope)
         };
         let current_ip = self.reachability.iter_record_ips().find(&is_accepted);

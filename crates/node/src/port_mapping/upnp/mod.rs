@@ -3,7 +3,7 @@
 #[cfg(test)]
 mod tests;
 
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::{IpAddr, Ipv4Addr, SocketAddrV4};
 use std::pin::pin;
 use std::time::Duration;
 
@@ -100,7 +100,7 @@ impl Device {
                  <NewEnabled>1</NewEnabled><NewPortMappingDescription>{DESCRIPTION}</NewPortMappingDescription>\
                  <NewLeaseDuration>{lifetime_s}</NewLeaseDuration>"
             );
-            self.run_action("AddPortMapping", external_port, &arguments).await
+            self.run_port_action("AddPortMapping", external_port, &arguments).await
         };
         let mut result = send_action(lifetime_s).await?;
         if result == Err(ONLY_PERMANENT_LEASES) {
@@ -115,7 +115,7 @@ impl Device {
 
     /// Returns `None` if the router does not tell.
     pub(super) async fn query_owner(&self, external_port: u16) -> Option<Owner> {
-        let text = match self.run_action("GetSpecificPortMappingEntry", external_port, "").await.ok()? {
+        let text = match self.run_port_action("GetSpecificPortMappingEntry", external_port, "").await.ok()? {
             Ok(text) => text,
             Err(code) => return (code == NO_SUCH_ENTRY).then_some(Owner::Nobody),
         };
@@ -134,26 +134,38 @@ impl Device {
             Some(owner) => owner == Owner::ThisNode,
             None => self.add_port(external_port, lifetime_s).await?,
         };
-        if is_own && let Err(code) = self.run_action("DeletePortMapping", external_port, "").await? {
+        if is_own && let Err(code) = self.run_port_action("DeletePortMapping", external_port, "").await? {
             return Err(format!("DeletePortMapping failed with error {code}").into());
         }
         Ok(())
     }
 
-    /// Returns the response or the UPnP error code. `arguments` follow those that identify the entry.
-    async fn run_action(
+    pub(super) async fn query_external_ip(&self) -> Option<IpAddr> {
+        let text = self.run_action("GetExternalIPAddress", "").await.ok()?.ok()?;
+        find_text(Document::parse(&text).ok()?.root(), "NewExternalIPAddress")?.parse().ok()
+    }
+
+    /// `arguments` follow those that identify the entry.
+    async fn run_port_action(
         &self,
         action: &str,
         external_port: u16,
         arguments: &str,
     ) -> Result<Result<String, u16>, Error> {
+        let arguments = format!(
+            "<NewRemoteHost></NewRemoteHost><NewExternalPort>{external_port}</NewExternalPort>\
+             <NewProtocol>TCP</NewProtocol>{arguments}"
+        );
+        self.run_action(action, &arguments).await
+    }
+
+    /// Returns the response or the UPnP error code.
+    async fn run_action(&self, action: &str, arguments: &str) -> Result<Result<String, u16>, Error> {
         let service_type = self.service_type;
         let body = format!(
             "<?xml version=\"1.0\"?>\n<s:Envelope xmlns:s=\"http://schemas.xmlsoap.org/soap/envelope/\" \
              s:encodingStyle=\"http://schemas.xmlsoap.org/soap/encoding/\"><s:Body>\
-             <u:{action} xmlns:u=\"{service_type}\"><NewRemoteHost></NewRemoteHost>\
-             <NewExternalPort>{external_port}</NewExternalPort><NewProtocol>TCP</NewProtocol>{arguments}\
-             </u:{action}></s:Body></s:Envelope>"
+             <u:{action} xmlns:u=\"{service_type}\">{arguments}</u:{action}></s:Body></s:Envelope>"
         );
         let request = Request::post("/")
             .header(CONTENT_TYPE, "text/xml; charset=\"utf-8\"")

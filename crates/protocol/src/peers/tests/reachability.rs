@@ -413,3 +413,24 @@ fn recheck_finds_that_the_gateway_has_closed_and_reopened_the_port() {
     }
     assert_eq!(get_advertised_port(&network), Some(MAPPED_PORT));
 }
+
+#[test]
+fn nodes_behind_nat_advertise_the_address_of_their_gateway_if_their_seed_is_proxied() {
+    let mut network = create_network(1);
+    observe_private_address(&mut network, 0);
+    let indices = [(); 3].map(|()| add_node(&mut network, listen_on_wildcard));
+    indices.iter().for_each(|&index| network.nodes[index].internal_address = "[fc00::2]:7000".parse().ok());
+    network.run_for_s(1);
+    for index in indices {
+        assert_eq!(get_status(&network, index).advertised_address, None);
+        network.call_node(index, |peering, _, _| peering.set_gateway_ip(Some(create_address(index).ip())));
+    }
+    network.run_for_s(100);
+    for index in indices {
+        let status = get_status(&network, index);
+        assert_eq!(
+            (status.connected_peer_count, status.advertised_address),
+            (3, Some(create_address(index)))
+        );
+    }
+}
