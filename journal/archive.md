@@ -89,7 +89,7 @@ When the archive also died, it rebuilt its last three epochs: 3.55 slices.
 | **A joiner keeps the archived range until its join ends** | Chosen. The retraction says that the range is saved, so the node need not keep it raw in either case. |
 
 A node whose id is final waits for a missing archive for 10 minutes, and then as long as the rebuild would take. It thus loses at most
-a factor of two against knowing whether the archive returns.
+a factor of two against knowing whether the archive returns. Both rules [have changed since](bugs/retracted_archive_is_awaited.md).
 
 ## Uploads of a volunteer
 

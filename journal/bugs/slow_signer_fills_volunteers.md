@@ -6,7 +6,7 @@
 - **Fix:** `signer/archived.rs` signs the declaration before the node listens, and retries with a warning. It skips the wait if the epochs are
   attested or saved, or as many keys as the node has have signed them, so a restart works with an offline key.
 - **Test:** `node_starts_only_once_a_failed_signer_command_has_declared_the_archive` in `crates/node/tests/node/archive.rs`, and the script.
-- **Cost:** the first start, and one with further epochs, has no listener and no API until the command works. 14 TB take about 320 signatures of each
+- **Cost:** the first start, and one with further epochs, has no listener, and its API answers 503, until the command works. 14 TB take about 320 signatures of each
   key.
 - **Rejected:** listening, and withholding the offers until the statement is signed. A connected volunteer would learn of both at once, and could
   store a body before it has fetched the statement. Released volunteers would need a fix too.

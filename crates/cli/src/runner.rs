@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
-use cistern_node::api::{ApiConfig, serve_api};
+use cistern_node::api::{ApiConfig, serve_api, serve_unavailable};
 use cistern_node::{Node, NodeConfig, NodeHandle, NodeHooks};
 use tokio::net::TcpListener;
 
@@ -17,6 +17,11 @@ pub(crate) const EPHEMERAL_API_ADDRESS: SocketAddr =
     SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
 
 const BLOCKING_TASK_INTERVAL: Duration = Duration::from_secs(20);
+
+/// A request waits this long for the start of a node with an archive, which can take hours.
+const ARCHIVE_START_TIMEOUT: Duration = Duration::from_secs(10);
+const ARCHIVE_START_CAUSE: &str = "the node is starting: it verifies its archive, waits for a seed that has the headers up \
+                                   to its pin, or waits for its signer command; its log says which";
 
 /// Everything that starts a node.
 #[derive(Clone)]
@@ -62,7 +67,14 @@ impl NodeRunner {
     async fn supervise_node<T>(self, task: impl AsyncFnOnce(NodeHandle) -> Result<T>) -> Result<Option<T>> {
         let mut signals = StopSignals::install()?;
         let api_listener = bind_api(self.api_address).await?;
+        let (has_archive, memory_limit_bytes) =
+            (!self.config.archive_paths.is_empty(), self.config.memory_limit_bytes);
+        let report_start = async {
+            tokio::time::sleep(ARCHIVE_START_TIMEOUT).await;
+            serve_unavailable(&api_listener, ARCHIVE_START_CAUSE, memory_limit_bytes).await
+        };
         let node = tokio::select! {
+            Err(error) = report_start, if has_archive => return Err(anyhow!(error).context("cannot serve the API")),
             node = Node::start(self.config, self.hooks) => node?,
             _ = signals.receive() => return Ok(None),
         };

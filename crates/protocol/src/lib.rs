@@ -62,7 +62,7 @@ pub use wire::job::{
     BlockOrigin, Inventory, Job, JobError, LocalError, OpenedDecoder, Outcome, OutputNeeds, Sample,
 };
 pub use wire::manifest_job::{CopyId, ManifestJob, ManifestOutcome, ManifestSignature, SliceChoice};
-pub use wire::manifest_keys::{KeyClaims, KeyJob, KeyOutcome, StatementClaim, StatementRequest};
+pub use wire::manifest_keys::{KeyClaims, KeyJob, KeyOutcome, PageClaim, StatementClaim, StatementRequest};
 pub use wire::message::*;
 pub use wire::piece::{MAX_PIECE_PROOF_BYTES, PieceLayout, PieceMask};
 pub use wire::read_job::{ReadJob, ReadOutcome, ReadStep, SymbolMap};

@@ -223,6 +223,15 @@ fn create_hash_vectors() -> Vec<(Control, String)> {
             Control::Request { id: ID, request: Request::Statement(Box::new(request)) },
             format!("02 07 0b {hash} 01 ac02 02 03"),
         ),
+        (
+            Control::PageClaim(Box::new(cistern_protocol::PageClaim {
+                key,
+                first_page: PageId { topic, number: 300 },
+                generation: 2,
+                entry_counts: vec![0, 256],
+            })),
+            format!("0d {hash} 01 ac02 02 02 00 8002"),
+        ),
         (Control::RawWindow([3..300; 1].into()), "0b 01 03 ac02".to_owned()),
         (Control::Signature(Box::new(signature)), format!("05 02 09 {hash} 03 01bb")),
         (

@@ -152,7 +152,11 @@ impl Store {
     }
 
     pub fn read_statement(&self, request: &StatementRequest) -> Option<Payload> {
-        self.keys.pages.get(&request.page)?.iter().find(|held| held.key == request.key).map(encode_statement)
+        let statements = self.keys.pages.get(&request.page)?;
+        self.inventory
+            .statements
+            .select_statement(statements, &request.key, request.held_version)
+            .map(encode_statement)
     }
 
     pub fn read_slice_hashes(&self, chain: &Chain, epoch: u64) -> Option<Payload> {

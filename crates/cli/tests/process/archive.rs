@@ -1,6 +1,7 @@
 //! `cistern node --archive`.
 
 use std::fs::{self, File};
+use std::net::TcpListener;
 
 use rustix::process::Signal;
 
@@ -118,4 +119,24 @@ fn invalid_archives_name_their_cause() {
             cause,
         );
     }
+}
+
+#[test]
+fn api_names_the_cause_while_an_archive_waits_for_the_headers_of_its_pin() {
+    let workspace = Workspace::new(150);
+    workspace.write_pinned_genesis(145);
+    workspace.write_file("archive", workspace.chain.encode_records(0..140));
+    let peer = RunningNode::start(workspace.create_node_command("node --data-dir peer"));
+    let api_address = TcpListener::bind("127.77.0.1:0").unwrap().local_addr().unwrap();
+    let arguments = format!(
+        "node --genesis pinned.toml --data-dir data --listen 127.0.0.1:0 --api {api_address} --peer {} --archive archive",
+        peer.listen_address
+    );
+    let process = Process::spawn(workspace.create_command(&arguments), None);
+    wait_until(|| process.read_log().contains("waiting for the peers' headers").then_some(()));
+    let status = format!("status --api {api_address} --timeout-s 40");
+    run_expecting(&mut workspace.create_command(&status), 3, "waits for a seed that has the headers");
+    assert_eq!(peer.post_blocks(workspace.chain.encode_records(0..150)).0, 200);
+    wait_until(|| process.read_log().contains("node started").then_some(()));
+    run_expecting(&mut workspace.create_command(&format!("{status} --json")), 0, "");
 }

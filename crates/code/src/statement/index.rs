@@ -13,7 +13,7 @@ use super::{
 };
 use crate::SliceId;
 
-/// Holds verified statements: for each page, at most one of each key.
+/// Holds verified statements: for each page, the newest of each key, after at most one superseded statement of that key.
 pub trait PageStorage {
     /// A fault of the medium.
     type Error;
@@ -77,6 +77,10 @@ pub struct StatementIndex {
     signed: BTreeMap<PublicKey, [SignedIndices; Topic::ALL.len()]>,
     disabled_keys: BTreeMap<PublicKey, Refutation>,
     attested: [RangeSet<u64>; Topic::ALL.len()],
+    /// The keys and generations of which a superseded statement could attest further entries of a page.
+    disputes: BTreeMap<PageId, BTreeSet<(PublicKey, u64)>>,
+    /// The manifests that would be attested with keys which the genesis file no longer lists.
+    orphaned_epochs: RangeSet<u64>,
 }
 
 impl StatementIndex {
@@ -106,6 +110,36 @@ impl StatementIndex {
         Some(&self.signed.get(key)?[topic as usize])
     }
 
+    /// Returns each page, key and generation for which a peer may hold a superseded statement that attests an entry.
+    pub fn iter_disputes(&self) -> impl Iterator<Item = (PageId, PublicKey, u64)> {
+        self.disputes
+            .iter()
+            .flat_map(|(&page, keys)| keys.iter().map(move |&(key, generation)| (page, key, generation)))
+    }
+
+    /// Returns the epochs whose manifest is not attested only because the genesis file no longer lists one of its signers.
+    pub fn get_orphaned_epochs(&self) -> &RangeSet<u64> {
+        &self.orphaned_epochs
+    }
+
+    /// Returns the attested indices of `topic` that the removal of one key can void.
+    pub fn list_indices_without_spare(&self, topic: Topic) -> RangeSet<u64> {
+        // The element at `n` has the indices that over `n` keys have signed.
+        let mut indices_by_count = vec![RangeSet::new(); self.threshold + 1];
+        for (_, topics) in self.signed.iter().filter(|(key, _)| self.is_enabled(key)) {
+            let signed = &topics[topic as usize].indices;
+            for count in (1..=self.threshold).rev() {
+                let indices = &indices_by_count[count - 1] & signed;
+                indices_by_count[count].extend(indices);
+            }
+            indices_by_count[0].extend(signed.iter().cloned());
+        }
+        self.get_attested(topic)
+            .iter()
+            .flat_map(|indices| indices_by_count[self.threshold].gaps(indices))
+            .collect()
+    }
+
     /// Returns the keys of the genesis file.
     pub fn iter_keys(&self) -> impl Iterator<Item = &PublicKey> {
         self.signed.keys()
@@ -131,27 +165,69 @@ impl StatementIndex {
         self.signed.len() - self.disabled_keys.len() < self.threshold
     }
 
-    /// Stores `statement` if its key is enabled and its version is new, and returns whether it did. After an error the
-    /// index must be discarded.
+    /// Stores `statement` if its key is enabled, and its version is new or it attests further entries. Returns whether it
+    /// did. After an error the index must be discarded.
     pub fn insert<Pages: PageStorage>(
         &mut self,
         statement: &VerifiedStatement,
         pages: &mut Pages,
     ) -> Result<bool, Pages::Error> {
         let statement @ &Statement { key, page, generation, .. } = statement.get_statement();
-        let version = Version { generation, entry_count: statement.entries.len() as u64 };
         let held_version = self.get_signed(&key, page.topic).map(|signed| signed.get_version(page));
-        let Some(held_version) = held_version.filter(|held| *held < version && self.is_enabled(&key)) else {
-            return Ok(false);
+        let Some(held_version) = held_version.filter(|_| self.is_enabled(&key)) else { return Ok(false) };
+        let (mut superseded, mut statements): (Vec<_>, Vec<_>) =
+            pages.read_page(page)?.into_iter().partition(|held| held.key == key);
+        let is_newest = held_version < statement.get_version();
+        if is_newest {
+            self.add_indices(statement);
+            superseded.retain(|held| {
+                held.generation != generation
+                    || held
+                        .entries
+                        .iter()
+                        .any(|(offset, digest)| statement.entries.get(offset) != Some(digest))
+            });
+            statements.push(statement.clone());
+        } else {
+            statements.extend(superseded.pop_if(|held| self.has_current_generation(held)));
+        }
+        let count_attested = |superseded: Option<&Statement>| {
+            self.find_attested(&Vec::from_iter(superseded.into_iter().chain(&statements).cloned())).len()
         };
-        let mut statements = pages.read_page(page)?;
-        statements.retain(|held| held.key != key);
-        statements.push(statement.clone());
+        // Of equal ones the oldest stays, since the statements of the other keys may be yet to arrive.
+        let mut retained =
+            (superseded.into_iter().rev().filter(|held| !self.is_voided(page.topic, held.generation)))
+                .max_by_key(|held| count_attested(Some(held)));
+        if !is_newest {
+            if count_attested(Some(statement)) <= count_attested(retained.as_ref()) {
+                return Ok(false);
+            }
+            retained = Some(statement.clone());
+        }
+        statements.splice(..0, retained);
         pages.write_page(page, &statements)?;
-        self.add_indices(statement);
         let changed_pages =
             if generation > held_version.generation { pages.list_pages() } else { vec![page] };
         self.recount_pages(changed_pages, pages).map(|()| true)
+    }
+
+    /// Returns the statement of `key`, among those of one page, for a peer that has `held_version` of it. A superseded one
+    /// that attests an entry goes first.
+    pub fn select_statement<'a>(
+        &self,
+        statements: &'a [Statement],
+        key: &PublicKey,
+        held_version: Version,
+    ) -> Option<&'a Statement> {
+        let mut own = statements.iter().filter(|held| held.key == *key);
+        let newest = own.next_back()?;
+        let is_needed = |superseded: &&Statement| {
+            superseded.get_version() > held_version && {
+                let others = statements.iter().filter(|held| held != superseded).cloned();
+                self.find_attested(&Vec::from_iter(others)).len() < self.find_attested(statements).len()
+            }
+        };
+        Some(own.find(is_needed).unwrap_or(newest))
     }
 
     /// Returns the attested entries among `statements`, which are those of one page.
@@ -165,15 +241,24 @@ impl StatementIndex {
     }
 
     /// Returns the attested digest of `index` and its signers, given the `statements` of its page.
+    ///
+    /// An entry that a threshold of keys has signed in one generation stays attested while one of them upholds it and
+    /// fewer than a threshold have left that generation. One stolen key could else void it.
     pub fn find_attestation(&self, statements: &[Statement], index: u64) -> Option<(Digest, Vec<PublicKey>)> {
+        let offset = (index % PAGE_LENGTH) as u8;
+        let iter_upheld =
+            || self.iter_current(statements).filter_map(|held| Some((held, *held.entries.get(&offset)?)));
         let mut signers = BTreeMap::<Digest, Vec<PublicKey>>::new();
-        for statement in statements.iter().filter(|held| self.is_enabled(&held.key) && self.is_current(held))
-        {
-            if let Some(digest) = statement.entries.get(&((index % PAGE_LENGTH) as u8)) {
-                signers.entry(*digest).or_default().push(statement.key);
-            }
-        }
-        signers.into_iter().max_by_key(|entry| entry.1.len()).filter(|entry| entry.1.len() >= self.threshold)
+        iter_upheld().for_each(|(held, digest)| signers.entry(digest).or_default().push(held.key));
+        let has_threshold = |entry: &(Digest, Vec<PublicKey>)| entry.1.len() >= self.threshold;
+        signers.into_iter().max_by_key(|entry| entry.1.len()).filter(has_threshold).or_else(|| {
+            (iter_upheld().filter(|(held, _)| !self.is_voided(held.page.topic, held.generation)))
+                .map(|(held, digest)| {
+                    let keys = iter_signers(statements, held.generation, offset, digest);
+                    (digest, Vec::from_iter(BTreeSet::from_iter(keys.filter(|key| self.is_enabled(key)))))
+                })
+                .find(has_threshold)
+        })
     }
 
     /// Returns the unsigned statements with which `key` adds or changes `entries`, and retracts `retracted_indices`.
@@ -189,8 +274,8 @@ impl StatementIndex {
             let mut held = BTreeMap::new();
             for page in page_ids.into_iter().filter(|page| page.topic == topic) {
                 let statements = pages.read_page(page)?;
-                let own =
-                    statements.iter().filter(|statement| statement.key == key && self.is_current(statement));
+                let own = (statements.iter().rfind(|statement| statement.key == key).into_iter())
+                    .filter(|statement| self.has_current_generation(statement));
                 held.extend(own.flat_map(Statement::iter_entries));
             }
             Ok(held)
@@ -217,7 +302,21 @@ impl StatementIndex {
         Ok(entries_by_page.into_iter().map(create_statement).collect())
     }
 
-    fn is_current(&self, statement: &Statement) -> bool {
+    /// Returns the statements of enabled keys, among those of one page, that no other supersedes.
+    fn iter_current<'a>(&self, statements: &'a [Statement]) -> impl Iterator<Item = &'a Statement> {
+        (statements.iter().enumerate())
+            .filter(|&(position, held)| !is_superseded(statements, position) && self.is_enabled(&held.key))
+            .map(|(_, held)| held)
+            .filter(|held| self.has_current_generation(held))
+    }
+
+    /// Whether a threshold of enabled keys has left `generation`.
+    fn is_voided(&self, topic: Topic, generation: u64) -> bool {
+        let keys = self.signed.iter().filter(|(_, topics)| topics[topic as usize].generation > generation);
+        keys.filter(|(key, _)| self.is_enabled(key)).count() >= self.threshold
+    }
+
+    fn has_current_generation(&self, statement: &Statement) -> bool {
         (self.get_signed(&statement.key, statement.page.topic))
             .is_some_and(|signed| signed.generation == statement.generation)
     }
@@ -240,11 +339,84 @@ impl StatementIndex {
         pages: &Pages,
     ) -> Result<(), Pages::Error> {
         for page in page_ids {
-            let entries = self.find_attested(&pages.read_page(page)?);
+            let statements = pages.read_page(page)?;
+            let entries = self.find_attested(&statements);
+            match self.find_disputes(&statements, &entries) {
+                disputes if disputes.is_empty() => _ = self.disputes.remove(&page),
+                disputes => _ = self.disputes.insert(page, disputes),
+            }
+            if page.topic == Topic::Manifest {
+                let epochs = self.find_orphaned_indices(&statements, &entries);
+                self.orphaned_epochs.remove(page.get_indices());
+                self.orphaned_epochs.extend(epochs);
+            }
             let attested = &mut self.attested[page.topic as usize];
             attested.remove(page.get_indices());
             attested.extend(entries.into_keys().map(|index| index..index + 1));
         }
         Ok(())
     }
+
+    /// A key is disputed if it lacks another key's entry that is not `attested`, although its version of the page is no older.
+    fn find_disputes(
+        &self,
+        statements: &[Statement],
+        attested: &BTreeMap<u64, Digest>,
+    ) -> BTreeSet<(PublicKey, u64)> {
+        let mut disputes = BTreeSet::new();
+        for held in
+            self.iter_current(statements).filter(|held| !self.is_voided(held.page.topic, held.generation))
+        {
+            for (key, topics) in self.signed.iter().filter(|(key, _)| self.is_enabled(key)) {
+                let is_missing = |(index, digest): (u64, Digest)| {
+                    !attested.contains_key(&index)
+                        && !iter_signers(statements, held.generation, index as u8, digest)
+                            .any(|signer| signer == *key)
+                };
+                if topics[held.page.topic as usize].get_version(held.page) >= held.get_version()
+                    && held.iter_entries().any(is_missing)
+                {
+                    disputes.insert((*key, held.generation));
+                }
+            }
+        }
+        disputes
+    }
+
+    /// An entry that only unlisted keys have signed does not count: the node may have left their network on purpose.
+    fn find_orphaned_indices(
+        &self,
+        statements: &[Statement],
+        attested: &BTreeMap<u64, Digest>,
+    ) -> RangeSet<u64> {
+        let unlisted = Vec::from_iter(statements.iter().filter(|held| !self.signed.contains_key(&held.key)));
+        let is_orphaned = |(index, digest): &(u64, Digest)| {
+            let has_entry = |held: &&Statement| held.entries.get(&(*index as u8)) == Some(digest);
+            let signers = self.iter_current(statements).chain(unlisted.iter().copied()).filter(has_entry);
+            !attested.contains_key(index)
+                && BTreeSet::from_iter(signers.map(|held| held.key)).len() >= self.threshold
+        };
+        (self.iter_current(statements).filter(|_| !unlisted.is_empty()).flat_map(Statement::iter_entries))
+            .filter(is_orphaned)
+            .map(|(index, _)| index..index + 1)
+            .collect()
+    }
+}
+
+/// Whether a later one of `statements`, which are those of one page, has the key of the one at `position`.
+pub fn is_superseded(statements: &[Statement], position: usize) -> bool {
+    statements[position + 1..].iter().any(|later| later.key == statements[position].key)
+}
+
+/// Returns the key of each of `statements` that has `generation`, and `digest` at `offset`.
+fn iter_signers(
+    statements: &[Statement],
+    generation: u64,
+    offset: u8,
+    digest: Digest,
+) -> impl Iterator<Item = PublicKey> {
+    (statements
+        .iter()
+        .filter(move |held| held.generation == generation && held.entries.get(&offset) == Some(&digest)))
+    .map(|held| held.key)
 }

@@ -16,7 +16,7 @@ use cistern_ledger::{ChainId, Genesis};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-pub use self::index::{MemoryPages, PageStorage, Refutation, StatementIndex};
+pub use self::index::{MemoryPages, PageStorage, Refutation, StatementIndex, is_superseded};
 
 /// The number of indices in a page.
 pub const PAGE_LENGTH: u64 = 256;
@@ -102,7 +102,7 @@ pub struct Statement {
     pub key: PublicKey,
     /// The page.
     pub page: PageId,
-    /// A higher generation voids all of this key's statements of the topic, so a replay cannot undo a retraction.
+    /// A higher generation supersedes all of this key's statements of the topic, so a replay cannot undo a retraction.
     pub generation: u64,
     /// The digests, by offset in the page. Only page 0 may have none, to start a generation.
     pub entries: BTreeMap<u8, Digest>,
@@ -125,6 +125,11 @@ impl Statement {
     pub fn build_message(&self, chain_id: ChainId) -> Vec<u8> {
         let content = postcard::to_vec(&(self.page, self.generation, &self.entries));
         build_message(chain_id, blake3::hash(&content.expect("these fields always serialize")).as_bytes())
+    }
+
+    /// Returns what orders it among its key's statements of the page.
+    pub fn get_version(&self) -> Version {
+        Version { generation: self.generation, entry_count: self.entries.len() as u64 }
     }
 
     /// Returns each entry with its index.

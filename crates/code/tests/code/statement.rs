@@ -81,14 +81,43 @@ fn an_entry_is_attested_once_a_threshold_has_signed_one_digest() {
 #[test]
 fn a_replay_does_not_undo_a_retraction_or_a_change() {
     let mut replica = Replica::new();
-    replica.sign_entries(1, 0..600, 1, None);
-    let mut statements = replica.sign_entries(0, 0..600, 1, None);
+    let mut statements = replica.sign_entries(1, 0..600, 1, None);
+    statements.extend(replica.sign_entries(0, 0..600, 1, None));
     statements.extend(replica.sign_entries(0, 7..8, 2, None));
+    statements.extend(replica.sign_entries(1, 7..8, 3, None));
     assert_eq!(list_attested(&replica.index), [(0, 7), (8, 600)]);
     statements.extend(replica.sign_entries(0, 0..0, 0, Some(0..600)));
+    statements.extend(replica.sign_entries(1, 0..0, 0, Some(0..600)));
+    // The third key, or one of the two, cannot revive the entries together with a replay.
+    replica.sign_entries(2, 0..600, 1, None);
+    assert!(
+        statements.iter().all(|statement| replica.index.insert(statement, &mut replica.pages) == Ok(false))
+    );
+    assert_eq!(list_attested(&replica.index), []);
+    replica.sign_entries(2, 0..0, 0, Some(0..600));
+    replica.sign_entries(0, 0..600, 1, None);
     let mut index = StatementIndex::load(&replica.genesis, BTreeMap::new(), &replica.pages).unwrap();
     assert!(statements.iter().all(|statement| index.insert(statement, &mut replica.pages) == Ok(false)));
     assert_eq!((list_attested(&index), list_attested(&replica.index)), (vec![], vec![]));
+}
+
+#[test]
+fn one_key_does_not_void_what_a_threshold_has_signed() {
+    let mut replica = Replica::new();
+    replica.sign_entries(1, 0..600, 1, None);
+    replica.sign_entries(0, 0..600, 1, None);
+    replica.sign_entries(0, 7..8, 2, None);
+    assert_eq!(list_attested(&replica.index), [(0, 600)]);
+    replica.sign_entries(0, 0..0, 0, Some(0..600));
+    replica.sign_entries(0, 0..1000, 3, None);
+    assert_eq!(list_attested(&replica.index), [(0, 600)]);
+    assert!(replica.pages.values().all(|statements| statements.len() <= 3));
+    assert_eq!(
+        StatementIndex::load(&replica.genesis, BTreeMap::new(), &replica.pages).as_ref(),
+        Ok(&replica.index)
+    );
+    replica.sign_entries(1, 0..0, 0, Some(0..600));
+    assert_eq!(list_attested(&replica.index), []);
 }
 
 #[test]

@@ -59,7 +59,7 @@ fn create_registry(node: &NodeStatus, offset: HeightOffset) -> Registry {
         ("sealed_epochs", "Sealed epochs", Some(status.sealed_epoch_count)),
         ("slice_epochs", "Sealed epochs of which the node holds its slice", Some(status.slice_epoch_count)),
         ("manifest_epochs", "Sealed epochs whose manifest the node holds", Some(status.manifest_epoch_count)),
-        ("manifest_key_alarm", "1 while a manifest key of the genesis file is disabled", Some(status.manifest_key_alarm.is_some().into())),
+        ("manifest_key_alarm", "1 while a manifest key is disabled, or a removed one has voided manifests", Some(status.manifest_key_alarm.is_some().into())),
         ("unsaved_epochs", "Sealed epochs kept raw until they are saved", Some(status.unsaved_epoch_count)),
         ("window_bytes", "Newest sealed bodies kept raw within the cap", Some(status.window_bytes)),
         ("repair_epochs", "Epochs of which the node holds repair droplets", Some(coverage.repair_epoch_count)),

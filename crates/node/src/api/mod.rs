@@ -22,6 +22,7 @@ mod upload_buffer;
 
 use std::convert::Infallible;
 use std::io;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 
 use axum::extract::DefaultBodyLimit;
@@ -85,6 +86,17 @@ pub async fn serve_api(listener: TcpListener, node: NodeHandle, config: ApiConfi
         .layer(middleware::from_fn_with_state(Arc::new(allowed_hosts), guard::refuse_other_sites));
     let server = connections::serve_connections(listener, router, memory_limit_bytes);
     Ok(tokio::join!(server, node.record_first_readiness()).0)
+}
+
+/// Answers each request with 503 and `cause` until the future is dropped. It is for a node that has not started yet.
+pub async fn serve_unavailable(
+    listener: &TcpListener,
+    cause: &'static str,
+    memory_limit_bytes: u64,
+) -> io::Result<Infallible> {
+    let listener = TcpListener::from_std(listener.as_fd().try_clone_to_owned()?.into())?;
+    let router = Router::new().fallback(async move || ApiError::new(StatusCode::SERVICE_UNAVAILABLE, cause));
+    Ok(connections::serve_connections(listener, router, memory_limit_bytes).await)
 }
 
 /// Serves another interface to `node` until the future is dropped, with the API's limits on connections and on headers.

@@ -1,6 +1,7 @@
 //! The block streams from which `cistern node --archive` serves bodies and any slice. It only reads them.
 
 mod files;
+mod header_cache;
 mod index;
 mod memory;
 mod scan;
@@ -13,13 +14,15 @@ use std::{fmt, io};
 
 use cistern_code::statement::Topic;
 use cistern_code::{Buffer, BufferPool, EpochSummary};
+use cistern_ledger::Header;
 use cistern_protocol::Inventory;
-use cistern_store::Store;
+use cistern_store::{Store, StoreError};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 
 pub(crate) use self::files::ArchiveFault;
 use self::files::ArchiveFiles;
+use self::header_cache::HeaderCache;
 use self::memory::ArchiveMemory;
 use crate::config::NodeConfig;
 use crate::error::NodeError;
@@ -37,6 +40,7 @@ pub struct Archive {
     /// The epochs that are not offered until a read of the fault's height succeeds, with their heights.
     faults: Mutex<BTreeMap<u64, (Range<u64>, ArchiveFault)>>,
     signing_pool: BufferPool,
+    header_cache: HeaderCache,
 }
 
 impl Archive {
@@ -79,6 +83,7 @@ impl Archive {
             missing_epochs,
             faults: Mutex::default(),
             signing_pool: BufferPool::for_single_buffer(),
+            header_cache: HeaderCache::default(),
         })))
     }
 
@@ -88,6 +93,12 @@ impl Archive {
 
     pub(crate) fn has_height(&self, height: u64) -> bool {
         self.heights.contains(&height)
+    }
+
+    /// Returns the stored header at `height`.
+    pub(crate) fn load_header(&self, store: &Store, height: u64) -> Result<Header, StoreError> {
+        let heights = self.heights.get(&height).cloned().unwrap_or(height..height + 1);
+        self.header_cache.load_header(height, &heights, |heights| store.read_headers(heights))
     }
 
     /// Adds the epochs without a fault to the inventory of the store.

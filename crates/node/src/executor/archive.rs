@@ -132,7 +132,7 @@ impl Context {
             (None, Some(archive)) => archive,
             (body, _) => return Ok(body),
         };
-        let (header, files) = (self.store.read_headers(height..height + 1)?.remove(0), &archive.files);
+        let (header, files) = (archive.load_header(&self.store, height)?, &archive.files);
         let pool = self.pool.clone();
         let result =
             files.read_with_timeout(height, move |files| files.read_unchecked_body(height, &pool))?;

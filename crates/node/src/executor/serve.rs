@@ -134,7 +134,10 @@ pub(super) fn read_response(context: &Context, request: Request) -> ReadResult {
         }
         Request::Statement(request) => {
             let statements = context.store.read_statements(request.page)?;
-            Ok(statements.iter().find(|held| held.key == request.key).map(|held| held.encode().into()))
+            let index = context.store.get_statement_index();
+            Ok(index
+                .select_statement(&statements, &request.key, request.held_version)
+                .map(|held| held.encode().into()))
         }
         Request::SliceHashes { epoch } => Ok(context.store.read_slice_hashes(epoch)?.map(Into::into)),
         Request::DropletHashes { epoch, slice } => {

@@ -3,7 +3,7 @@
 use std::fs;
 
 use cistern_code::certificates::CertificateBundle;
-use cistern_code::statement::{PageId, Topic, VerifiedStatement};
+use cistern_code::statement::{PageId, Statement, Topic, VerifiedStatement};
 use cistern_code::{DropletId, Manifest, SLICE_HASH_BYTES, hash_droplets};
 use cistern_ledger::Genesis;
 use cistern_node::{ManifestSigner, Node, NodeConfig, NodeHooks};
@@ -298,4 +298,61 @@ async fn a_volunteer_copies_one_shard_from_an_archive_although_the_certificates_
     let shards = store.read_interval(0).unwrap().shards;
     assert_eq!((shards.len(), shards[0].compute_root()), (1, bundle.get_root()));
     assert_eq!(shards[0].get_index() % 200, SLICE as usize);
+}
+
+#[tokio::test]
+async fn status_shows_the_manifests_that_a_removed_key_voids_before_and_after_its_removal() {
+    let mut signed = SignedNetwork::new();
+    signed.list_keys(&[0, 1, 2]);
+    let first = signed.start_signer(1, &[], 0).await;
+    signed.network.submit_records(&first, 0..BLOCK_COUNT).await;
+    let second = signed.start_signer(2, &[&first], 1).await;
+    let follower = signed.network.start_node(4, &[&first]).await;
+    assert_eq!(wait_until_joined(&follower, 2).await.protocol.unspared_manifest_count, 2);
+    stop_node(follower).await;
+    let _third = signed.start_signer(3, &[&first], 2).await;
+    wait_until(&second.get_handle(), |status| {
+        (status.protocol.manifest_epoch_count, status.protocol.unspared_manifest_count) == (2, 0)
+    })
+    .await;
+    stop_node(second).await;
+
+    signed.list_keys(&[3, 1, 2]);
+    let status = wait_until_joined(&signed.network.start_node(2, &[]).await, 2).await.protocol;
+    assert_eq!((status.unspared_manifest_count, status.manifest_key_alarm), (2, None));
+    let alarm = wait_for_alarm(&signed.network.start_node(4, &[]).await).await;
+    assert!(alarm.starts_with("2 epochs have lost their manifest"), "{alarm}");
+}
+
+#[tokio::test]
+async fn manifests_outlast_a_statement_of_one_stolen_key_on_disk_and_reach_a_joiner() {
+    let mut signed = SignedNetwork::new();
+    signed.list_keys(&[0, 1, 2]);
+    let first = signed.start_signer(1, &[], 0).await;
+    signed.network.submit_records(&first, 0..BLOCK_COUNT).await;
+    let second = signed.start_signer(2, &[&first], 1).await;
+    wait_until_joined(&first, 2).await;
+    stop_node(first).await;
+    stop_node(second).await;
+
+    let (genesis, key) = (&signed.network.genesis, create_key(0));
+    let mut statement = Statement {
+        key: key.verifying_key().to_bytes(),
+        page: PageId::from_index(Topic::Manifest, 0),
+        generation: u64::MAX,
+        entries: Default::default(),
+        signature: Default::default(),
+    };
+    statement.signature =
+        key.sign(&statement.build_message(genesis.ledger.get_chain_id())).to_bytes().to_vec().into();
+    let statement = VerifiedStatement::verify(genesis, statement).unwrap();
+    for index in [1, 3] {
+        let store = Store::open(signed.network.create_config(index, &[]).data_directory, genesis).unwrap();
+        assert!(store.write_statement(&statement).unwrap());
+    }
+    let holder = signed.network.start_node(1, &[]).await;
+    assert_eq!(holder.get_handle().get_status().await.unwrap().protocol.manifest_epoch_count, 2);
+    for index in [3, 4] {
+        wait_until_joined(&signed.network.start_node(index, &[&holder]).await, 2).await;
+    }
 }

@@ -13,7 +13,7 @@ use super::speed::{Speed, SpeedEstimate, compute_quantile};
 use crate::address::ClientGroup;
 use crate::peers::PeerInfo;
 use crate::wire::ids::ConnectionId;
-use crate::wire::manifest_keys::KeyClaims;
+use crate::wire::manifest_keys::{KeyClaims, PageClaim};
 use crate::wire::message::{Announcement, JoinState, Load, MAX_OUTSTANDING_REQUESTS, Request, Tip};
 use crate::wire::piece::{PieceMask, PieceOffers};
 
@@ -93,6 +93,8 @@ pub(crate) struct Peer {
     pub(crate) unsaved_heights: RangeSet<u64>,
     pub(crate) piece_offers: PieceOffers,
     pub(crate) key_claims: KeyClaims,
+    /// Each with the offset of the first page that this node may lack.
+    pub(crate) page_claims: Vec<(PageClaim, usize)>,
     /// Whether it has declared a copied shard or claimed a signed bundle root, also of a key that this node lacks.
     pub(crate) may_have_shard_copy: bool,
     pub(crate) fork_check: ForkCheck,
@@ -195,7 +197,10 @@ impl Peer {
                 heights.end <= self.get_next_height()
             }
             Request::BodyPiece { height, index } => self.get_pieces(height) >> index & 1 == 1,
-            Request::Statement(ref request) => self.key_claims.offers_statement(request),
+            Request::Statement(ref request) => {
+                self.key_claims.offers_statement(request)
+                    || self.page_claims.iter().any(|(claim, _)| claim.offers_statement(request))
+            }
             Request::SliceHashes { epoch } => self.key_claims.manifest_epochs.contains(&epoch),
             _ => self.announcement.offers_response(request),
         }
@@ -419,6 +424,7 @@ impl Peers {
             unsaved_heights: RangeSet::new(),
             piece_offers: PieceOffers::default(),
             key_claims: KeyClaims::default(),
+            page_claims: Vec::new(),
             may_have_shard_copy: false,
             fork_check: ForkCheck::Idle { matched_tip: None, retry_at: now },
             branch_search: None,

@@ -5,6 +5,7 @@ use std::time::Duration;
 use cistern_code::statement::Topic;
 use rangemap::RangeSet;
 
+use super::manifests::ARCHIVE_OUTAGE_TIME;
 use crate::peers::{HolderSearch, Peering};
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
@@ -20,9 +21,31 @@ pub(crate) struct ArchiveSearch {
     search: Option<HolderSearch>,
     /// Since when the node has lacked an archived slice and has not searched.
     idle_since: Option<Duration>,
+    /// The droplets that the slice join has verified, and when the last one arrived.
+    droplet_count: u64,
+    supplied_at: Option<Duration>,
 }
 
 impl ArchiveSearch {
+    /// A retracted statement stays in effect only while the join is supplied. It may be a replay, or from an earlier start.
+    fn update_archived_epochs(&mut self, node: &mut NodeState, has_joined: bool, droplet_count: u64) {
+        let (now, statements) = (node.get_time(), &node.local.get_inventory().statements);
+        if std::mem::replace(&mut self.droplet_count, droplet_count) != droplet_count {
+            self.supplied_at = Some(now);
+        }
+        if !statements.can_attest() || has_joined {
+            return node.join_archived_epochs.clear();
+        }
+        let is_supplied = self.supplied_at.is_some_and(|supplied_at| {
+            now < supplied_at + ARCHIVE_OUTAGE_TIME
+                || find_missing_epoch(node, &node.join_archived_epochs).is_none()
+        });
+        let attested_epochs = statements.get_attested(Topic::Archived);
+        node.join_archived_epochs =
+            if is_supplied { &node.join_archived_epochs | attested_epochs } else { attested_epochs.clone() };
+    }
+
+    /// `droplet_count` is the number of droplets that the slice join has verified.
     pub(crate) fn poll(
         &mut self,
         node: &mut NodeState,
@@ -30,17 +53,13 @@ impl ArchiveSearch {
         fetcher: &Fetcher,
         actions: &mut Actions,
         has_joined: bool,
+        droplet_count: u64,
     ) {
-        let statements = &node.local.get_inventory().statements;
-        node.join_archived_epochs = match statements.can_attest() && !has_joined {
-            true => &node.join_archived_epochs | statements.get_attested(Topic::Archived),
-            false => RangeSet::new(),
+        self.update_archived_epochs(node, has_joined, droplet_count);
+        let Some(epoch) = find_missing_epoch(node, &node.list_archived_epochs()) else {
+            return (self.search, self.idle_since) = (None, None);
         };
-        let (now, mut epochs) = (node.get_time(), node.list_archived_epochs());
-        if !epochs.is_empty() {
-            epochs = &epochs & &node.local.get_missing_slices().into_iter().collect();
-        }
-        let Some(epoch) = epochs.first().map(|epochs| epochs.start) else { return *self = Self::default() };
+        let now = node.get_time();
         let is_offered =
             fetcher.peers.iter().any(|(_, peer)| peer.announcement.archived_epochs.contains(&epoch));
         let is_due = match is_offered {
@@ -50,8 +69,16 @@ impl ArchiveSearch {
         if is_due || self.search.is_some() {
             let search = self.search.get_or_insert_with(|| HolderSearch::new(now, ARCHIVE_SLICE));
             if peering.poll_search(now, search, |_| true, actions) {
-                *self = Self { search: None, idle_since: Some(now) };
+                (self.search, self.idle_since) = (None, Some(now));
             }
         }
     }
+}
+
+/// Returns the first of `epochs` whose slice the node lacks.
+fn find_missing_epoch(node: &NodeState, epochs: &RangeSet<u64>) -> Option<u64> {
+    if epochs.is_empty() {
+        return None;
+    }
+    (epochs & &node.local.get_missing_slices().into_iter().collect()).first().map(|epochs| epochs.start)
 }

@@ -112,6 +112,7 @@ impl Peering {
                 | INBOUND_LEASES_CAPABILITY
                 | STANDING_REQUESTS_CAPABILITY
                 | MANIFEST_KEYS_CAPABILITY
+                | super::PAGE_CLAIMS_CAPABILITY
                 | RAW_WINDOW_CAPABILITY
                 | TEMPORARY_PEERS_CAPABILITY
                 | if self.is_leaving { DRAIN_CAPABILITY | TEMPORARY_PEER_FLAG } else { 0 }

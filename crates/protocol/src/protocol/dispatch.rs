@@ -7,6 +7,7 @@ use cistern_code::Buffer;
 use super::Protocol;
 use crate::fetch::{PendingRequest, Requester};
 use crate::history::certificates::Certificates;
+use crate::history::manifests::StatementSync;
 use crate::peers::PeerChange;
 use crate::serve::Standing;
 use crate::state::forks;
@@ -223,6 +224,7 @@ impl Protocol {
                 fetcher.requests.polls.schedule_poll(Requester::Manifests);
                 self.schedule.request_review();
             }
+            Control::PageClaim(claim) => StatementSync::handle_page_claim(node, fetcher, connection, *claim),
             Control::Echo { id } => actions.send_control(
                 connection,
                 Control::EchoReply {

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use cistern_code::statement::Topic;
 use rangemap::RangeSet;
 
 use super::Protocol;
@@ -91,6 +92,10 @@ impl Protocol {
             history_verification,
             copied_epoch_count: copied_epochs.into_iter().map(count_epochs).sum(),
             manifest_epoch_count: inventory.manifest_epochs.iter().cloned().map(count_epochs).sum(),
+            unspared_manifest_count: (inventory.key_manifest_epochs)
+                .intersection(&inventory.statements.list_indices_without_spare(Topic::Manifest))
+                .map(count_epochs)
+                .sum(),
             manifest_key_alarm: describe_key_alarm(inventory),
             role: self.node.config.role,
             acting_role: local.role,

@@ -53,7 +53,10 @@ pub struct Status {
     pub copied_epoch_count: u64,
     /// The number of sealed epochs whose manifest the node holds.
     pub manifest_epoch_count: u64,
-    /// Which manifest keys the node has disabled, and why.
+    /// Those of them that the removal of one manifest key can void.
+    #[serde(default)]
+    pub unspared_manifest_count: u64,
+    /// Which manifest keys the node has disabled and why, or how many manifests a removed key has voided.
     #[serde(default)]
     pub manifest_key_alarm: Option<String>,
     /// What the node was set to keep.

@@ -95,6 +95,7 @@ pub(crate) fn restrict_announcement(local: &LocalChain, peer: &mut Peer, announc
     peer.unsaved_heights = raw_heights.iter().flat_map(|heights| peer.window_heights.gaps(heights)).collect();
     announcement.join_state = JoinState::Provisional;
     peer.key_claims.withdraw_offers();
+    peer.page_claims.clear();
 }
 
 /// Returns the full announcement of `peer`, if it is conflicting and its restriction is missing or outdated.

@@ -24,8 +24,8 @@ pub(crate) struct NodeState {
     pub(crate) slice_draw_count: Option<u32>,
     pub(crate) slice_backlog: SliceBacklog,
     pub(crate) proofs: Proofs,
-    /// The epochs that were signed as archived at any time of the current join. The keys retract that once history is
-    /// saved, while slower joiners still depend on the archive.
+    /// The epochs that were signed as archived during the current join, while it was supplied. The keys retract that once
+    /// history is saved, while slower joiners still depend on the archive.
     pub(crate) join_archived_epochs: RangeSet<u64>,
 }
 

@@ -5,8 +5,10 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
+use cistern_code::statement::StatementIndex;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use rangemap::RangeSet;
@@ -20,10 +22,10 @@ use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
 use crate::wire::event::Actions;
 use crate::wire::ids::ConnectionId;
-use crate::wire::manifest_keys::KeyClaims;
+use crate::wire::manifest_keys::{KeyClaims, PageClaim};
 use crate::wire::message::{ARCHIVE_SLICE, Announcement, Control, JoinState, Load, MAX_ANNOUNCED_RANGES};
 use crate::wire::peering_message::{
-    MANIFEST_KEYS_CAPABILITY, RAW_WINDOW_CAPABILITY, SLICE_INTRODUCTIONS_CAPABILITY,
+    MANIFEST_KEYS_CAPABILITY, PAGE_CLAIMS_CAPABILITY, RAW_WINDOW_CAPABILITY, SLICE_INTRODUCTIONS_CAPABILITY,
 };
 
 /// With a third of peers lying, all of this many are liars for one node in 500,000.
@@ -72,6 +74,11 @@ pub(crate) struct Announcer {
     key_claims: KeyClaims,
     /// The last version that changed `key_claims`.
     key_version: u64,
+    /// The statements that `page_claims` are of.
+    statements: Arc<StatementIndex>,
+    page_claims: Vec<PageClaim>,
+    /// The last version that changed `page_claims`.
+    page_claim_version: u64,
     /// The last version that reported a false manifest. Every peer is told at once, since a node may have no subscriber.
     alarm_version: u64,
     window_heights: RangeSet<u64>,
@@ -139,13 +146,27 @@ impl Announcer {
         if !inventory.archived_epochs.is_empty() {
             (next.slice, next.slice_epochs) = (ARCHIVE_SLICE, inventory.archived_epochs.clone());
         }
-        let key_claims =
+        let mut key_claims =
             KeyClaims::new(inventory, node.local.certificates.status.copied_certificate_count > 0);
         let is_new_page = self.pages.limit_sets(
             node,
-            [&mut next.slice_epochs, &mut next.raw_heights, &mut next.manifest_epochs, &mut window_heights],
+            [
+                &mut next.slice_epochs,
+                &mut next.raw_heights,
+                &mut next.manifest_epochs,
+                &mut window_heights,
+                &mut key_claims.manifest_epochs,
+            ],
         );
-        if next == self.current && key_claims == self.key_claims && window_heights == self.window_heights {
+        let previous_statements = std::mem::replace(&mut self.statements, inventory.statements.clone());
+        let page_claims = (!Arc::ptr_eq(&previous_statements, &self.statements))
+            .then(|| PageClaim::list_claims(&self.statements))
+            .filter(|claims| *claims != self.page_claims);
+        if next == self.current
+            && key_claims == self.key_claims
+            && window_heights == self.window_heights
+            && page_claims.is_none()
+        {
             return;
         }
         self.version += 1;
@@ -155,7 +176,10 @@ impl Announcer {
         if window_heights != self.window_heights {
             (self.window_heights, self.window_version) = (window_heights, self.version);
         }
-        if key_claims != self.key_claims {
+        if let Some(claims) = page_claims {
+            (self.page_claims, self.page_claim_version) = (claims, self.version);
+        }
+        if key_claims != self.key_claims || self.page_claim_version == self.version {
             (self.key_claims, self.key_version, self.slice_version) =
                 (key_claims, self.version, self.version);
         }
@@ -407,6 +431,13 @@ impl Announcer {
         actions: &mut Actions,
         connection: ConnectionId,
     ) {
+        if self.sent.get(&connection).map_or(0, |sent| sent.version) < self.page_claim_version
+            && peering.has_capability(connection, PAGE_CLAIMS_CAPABILITY)
+        {
+            for claim in &self.page_claims {
+                actions.send_control(connection, Control::PageClaim(Box::new(claim.clone())));
+            }
+        }
         if self.sent.get(&connection).map_or(0, |sent| sent.version) < self.key_version
             && peering.has_capability(connection, MANIFEST_KEYS_CAPABILITY)
         {

@@ -26,7 +26,7 @@ impl RangePages {
     }
 
     /// Reduces each of `sets` that exceeds the limit to its current page. Returns whether that page is a new one.
-    pub(super) fn limit_sets(&mut self, node: &NodeState, sets: [&mut RangeSet<u64>; 4]) -> bool {
+    pub(super) fn limit_sets(&mut self, node: &NodeState, sets: [&mut RangeSet<u64>; 5]) -> bool {
         let (now, interval) = (node.get_time(), node.config.get_timing().get_holdings_report_interval());
         let is_new_page = self.is_next_page_due(now);
         self.page_index += usize::from(is_new_page);

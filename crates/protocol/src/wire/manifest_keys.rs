@@ -2,17 +2,21 @@
 //!
 //! [`MANIFEST_KEYS_CAPABILITY`]: super::peering_message::MANIFEST_KEYS_CAPABILITY
 
-use cistern_code::statement::{PageId, PublicKey, Refutation, SignedIndices, Topic, Version};
+use cistern_code::statement::{
+    PAGE_LENGTH, PageId, PublicKey, Refutation, SignedIndices, StatementIndex, Topic, Version,
+};
 use cistern_code::{Buffer, SliceId};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use super::ids::ConnectionId;
 use super::job::{BlockOrigin, Inventory, JobError, LocalError};
-use super::message::{MAX_ANNOUNCED_RANGES, Request};
+use super::message::Request;
 
 /// The ranges that are claimed for one key and topic. The claims of 64 keys then fit in a control frame.
 const MAX_SIGNED_RANGES: usize = 32;
+/// Bounds the memory of a [`PageClaim`]. This many pages of bundle roots cover 2^29 blocks.
+pub(crate) const MAX_CLAIMED_PAGES: usize = 8192;
 
 /// What a node claims to hold that rests on manifest keys.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +46,64 @@ pub struct StatementClaim {
     pub signed: SignedIndices,
 }
 
+/// The pages whose entries a [`StatementClaim`] omits, because they have too many ranges.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageClaim {
+    /// The signer.
+    pub key: PublicKey,
+    /// The page of the first count.
+    pub first_page: PageId,
+    /// That of the [`StatementClaim`].
+    pub generation: u64,
+    /// The number of entries of each consecutive page.
+    pub entry_counts: Vec<u16>,
+}
+
+impl PageClaim {
+    /// Returns the claims that complete those of [`KeyClaims::new`].
+    pub(crate) fn list_claims(index: &StatementIndex) -> Vec<Self> {
+        let create_claim = |key: PublicKey, topic| {
+            let signed =
+                index.get_signed(&key, topic).filter(|signed| signed.indices.len() > MAX_SIGNED_RANGES)?;
+            let first_page =
+                PageId::from_index(topic, signed.indices.iter().nth(MAX_SIGNED_RANGES - 1)?.start);
+            let numbers = first_page.number..=PageId::from_index(topic, signed.indices.last()?.start).number;
+            let entry_counts = (numbers.take(MAX_CLAIMED_PAGES))
+                .map(|number| signed.get_version(PageId { topic, number }).entry_count as u16)
+                .collect();
+            Some(Self { key, first_page, generation: signed.generation, entry_counts })
+        };
+        index
+            .iter_keys()
+            .flat_map(|&key| Topic::ALL.map(|topic| create_claim(key, topic)))
+            .flatten()
+            .collect()
+    }
+
+    /// Returns the page and the version of the count at `offset`.
+    pub(crate) fn get_page(&self, offset: usize) -> Option<(PageId, Version)> {
+        let entry_count = u64::from(*self.entry_counts.get(offset)?).min(PAGE_LENGTH);
+        let page = PageId { number: self.first_page.number.checked_add(offset as u32)?, ..self.first_page };
+        Some((page, Version { generation: self.generation, entry_count }))
+    }
+
+    /// Whether it applies to `claim`. The sender replaces it only while it has one.
+    pub(crate) fn completes_claim(&self, claim: &StatementClaim) -> bool {
+        (self.key, self.first_page.topic, self.generation)
+            == (claim.key, claim.topic, claim.signed.generation)
+            && claim.signed.indices.len() == MAX_SIGNED_RANGES
+    }
+
+    pub(crate) fn offers_statement(&self, request: &StatementRequest) -> bool {
+        let offset = request.page.number.checked_sub(self.first_page.number);
+        offset.and_then(|offset| self.get_page(offset as usize)).is_some_and(|(page, version)| {
+            (self.key, page) == (request.key, request.page)
+                && version.entry_count > 0
+                && version > request.held_version
+        })
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "SignedIndices")]
 struct WireIndices {
@@ -57,15 +119,19 @@ impl KeyClaims {
     }
 
     /// The statements and the refuted manifest of a disabled key stay on offer, since a peer needs them to check the
-    /// report.
+    /// report. The caller limits the ranges of `manifest_epochs`.
     pub(crate) fn new(inventory: &Inventory, has_shard_copy: bool) -> Self {
         let index = &inventory.statements;
-        let limit_ranges =
-            |set: &RangeSet<u64>, count| set.iter().take(count - 1).chain(set.last()).cloned().collect();
         let create_claim = |key: PublicKey, topic| {
             let signed =
                 index.get_signed(&key, topic).filter(|signed| **signed != SignedIndices::default())?;
-            let indices = limit_ranges(&signed.indices, MAX_SIGNED_RANGES);
+            let indices = signed
+                .indices
+                .iter()
+                .take(MAX_SIGNED_RANGES - 1)
+                .chain(signed.indices.last())
+                .cloned()
+                .collect();
             Some(StatementClaim {
                 key,
                 topic,
@@ -78,10 +144,7 @@ impl KeyClaims {
         Self {
             statements: statements.flatten().collect(),
             has_shard_copy,
-            manifest_epochs: limit_ranges(
-                &(&inventory.key_manifest_epochs | &refuted_epochs),
-                MAX_ANNOUNCED_RANGES,
-            ),
+            manifest_epochs: &inventory.key_manifest_epochs | &refuted_epochs,
             copied_epoch_end: inventory.key_copy_epochs.last().map_or(0, |epochs| epochs.end),
             reports,
         }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use super::ids::RequestId;
 use super::manifest_job::ManifestSignature;
-use super::manifest_keys::{KeyClaims, StatementRequest};
+use super::manifest_keys::{KeyClaims, PageClaim, StatementRequest};
 use super::peering_message::PeeringMessage;
 use super::piece::PieceMask;
 
@@ -120,6 +120,9 @@ pub enum Control {
     RawWindow(#[serde(deserialize_with = "crate::wire::deserialize_range_set")] RangeSet<u64>),
     /// Adds to the sender's offers for the same epoch, and asks for the receiver's. It needs `POOLED_DROPLETS_CAPABILITY`.
     Droplets(DropletOffer),
+    /// Replaces the sender's previous one of that key and topic, from the next [`Control::KeyClaims`] on. It needs
+    /// `PAGE_CLAIMS_CAPABILITY`.
+    PageClaim(Box<PageClaim>),
 }
 
 /// The droplets that a rebuilding node has verified against a manifest, and cannot peel yet.

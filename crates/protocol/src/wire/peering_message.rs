@@ -53,6 +53,9 @@ pub const POOLED_DROPLETS_CAPABILITY: u64 = 1 << 15;
 /// The bit of [`Hello::capabilities`] for `Request::DropletSample`.
 pub const DROPLET_SAMPLES_CAPABILITY: u64 = 1 << 20;
 
+/// The sender understands [`Control::PageClaim`](crate::Control::PageClaim).
+pub const PAGE_CLAIMS_CAPABILITY: u64 = 1 << 9;
+
 /// The bit of [`Hello::capabilities`] for a sender that keeps slices without fetching their bodies.
 pub const STORAGE_ROLE_FLAG: u64 = 1 << 21;
 

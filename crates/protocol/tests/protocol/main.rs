@@ -21,3 +21,4 @@ mod relay;
 mod scheduling;
 mod slice_writes;
 mod stalls;
+mod statements;

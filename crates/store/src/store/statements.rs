@@ -1,7 +1,8 @@
 //! The calls of [`Store`] for the statements of manifest keys.
 //!
 //! ```text
-//! slices/<n>.statements   record: each key's newest statement of page n / 8 of topic n % 8
+//! slices/<n>.statements   record: each key's newest statement of page n / 8 of topic n % 8; from n % 8 = 4 on,
+//!                         the superseded statements of file n - 4, which earlier releases must not read
 //! blobs/disabled-keys     | the keys that have signed a false manifest, each with its refutation |
 //! ```
 //!
@@ -12,6 +13,7 @@ use std::sync::Arc;
 
 use cistern_code::statement::{
     Digest, PageId, PageStorage, PublicKey, Refutation, Statement, StatementIndex, Topic, VerifiedStatement,
+    is_superseded,
 };
 use parking_lot::{Mutex, RwLock};
 use rangemap::RangeSet;
@@ -25,6 +27,7 @@ use crate::format;
 const DISABLED_KEYS_BLOB: &str = "disabled-keys";
 /// Leaves file indices for further topics.
 const FILES_PER_PAGE_NUMBER: u64 = 8;
+const SUPERSEDED_FILE_OFFSET: u64 = 4;
 
 #[derive(Default)]
 pub(super) struct Statements {
@@ -36,8 +39,28 @@ pub(super) struct Statements {
 
 struct PageFiles<'a>(&'a Directory);
 
-fn get_file_id(page: PageId) -> FileId {
-    FileId::new(FileKind::Statements, u64::from(page.number) * FILES_PER_PAGE_NUMBER + page.topic as u64)
+fn get_file_id(page: PageId, offset: u64) -> FileId {
+    FileId::new(
+        FileKind::Statements,
+        u64::from(page.number) * FILES_PER_PAGE_NUMBER + page.topic as u64 + offset,
+    )
+}
+
+impl PageFiles<'_> {
+    /// A damaged file counts as empty.
+    fn read_file(&self, id: &FileId) -> Result<Vec<Statement>> {
+        let statements = catch_damage(self.0.read_record(id))?;
+        Ok(statements.inspect_err(|damage| tracing::warn!("{damage}")).unwrap_or(None).unwrap_or_default())
+    }
+
+    /// Returns the superseded statements of `page`, followed by `newest`.
+    fn prepend_superseded(&self, page: PageId, newest: Vec<Statement>) -> Result<Vec<Statement>> {
+        let mut statements = self.read_file(&get_file_id(page, SUPERSEDED_FILE_OFFSET))?;
+        // A crash between the two writes leaves a statement in both files.
+        statements.retain(|held| !newest.contains(held) && newest.iter().any(|other| other.key == held.key));
+        statements.extend(newest);
+        Ok(statements)
+    }
 }
 
 impl PageStorage for PageFiles<'_> {
@@ -52,12 +75,20 @@ impl PageStorage for PageFiles<'_> {
     }
 
     fn read_page(&self, page: PageId) -> Result<Vec<Statement>> {
-        let statements = catch_damage(self.0.read_record(&get_file_id(page)))?;
-        Ok(statements.inspect_err(|damage| tracing::warn!("{damage}")).unwrap_or(None).unwrap_or_default())
+        self.prepend_superseded(page, self.read_file(&get_file_id(page, 0))?)
     }
 
     fn write_page(&mut self, page: PageId, statements: &[Statement]) -> Result<()> {
-        self.0.write_record(&get_file_id(page), &statements)
+        let [superseded, newest] = [true, false].map(|is_selected| {
+            let positions =
+                (0..statements.len()).filter(|&position| is_superseded(statements, position) == is_selected);
+            Vec::from_iter(positions.map(|position| statements[position].clone()))
+        });
+        let superseded_id = get_file_id(page, SUPERSEDED_FILE_OFFSET);
+        if superseded != self.read_file(&superseded_id)? {
+            self.0.write_record(&superseded_id, &superseded)?;
+        }
+        self.0.write_record(&get_file_id(page, 0), &newest)
     }
 }
 
@@ -79,7 +110,7 @@ impl Store {
         self.statements.index.read().clone()
     }
 
-    /// Stores `statement` durably if its key is enabled and its version is new, and returns whether it did.
+    /// Like [`StatementIndex::insert`], and durable.
     pub fn write_statement(&self, statement: &VerifiedStatement) -> Result<bool> {
         let guard = self.statements.disabled_keys.lock();
         let (page, mut pages) = (statement.get_statement().page, PageFiles(&self.directory));
@@ -103,13 +134,13 @@ impl Store {
     /// Returns the statements of `page`. Those of a file that is damaged or gone leave the index.
     pub fn read_statements(&self, page: PageId) -> Result<Vec<Statement>> {
         let index = self.get_statement_index();
-        let result = self.directory.read_record(&get_file_id(page));
+        let result = self.directory.read_record(&get_file_id(page, 0));
         let is_indexed = (index.iter_keys().filter_map(|key| index.get_signed(key, page.topic)))
             .any(|signed| signed.indices.overlaps(&page.get_indices()));
         if is_indexed && matches!(result, Ok(None) | Err(StoreError::Damaged(_))) {
             self.reload_statement_index()?;
         }
-        result.map(Option::unwrap_or_default)
+        PageFiles(&self.directory).prepend_superseded(page, result?.unwrap_or_default())
     }
 
     pub(crate) fn list_statement_pages(&self) -> Vec<PageId> {

@@ -138,7 +138,7 @@ function listWarnings(status) {
       "The latest audit was unanswered, interrupted or delayed. The node repeats it; keep any archive meanwhile.",
     status.connected_peer_count === 0 && "No peer is connected. Check --peer.",
     ...listSeedWarnings(status),
-    status.manifest_key_alarm && `False manifest: ${status.manifest_key_alarm}. The operators must replace those keys.`,
+    status.manifest_key_alarm && `Manifest keys: ${status.manifest_key_alarm}. Tell the operators of the network.`,
     status.storage_alarm && `Storage: ${status.storage_alarm}. Provide that disk space.`,
     status.tail_alarm && `Growing tail: ${status.tail_alarm}. Add disk space, and nodes in other subnets.`,
     status.is_upload_paused &&

@@ -355,7 +355,20 @@ fn draw_droplet_test(
 /// The alarm of a node that has disabled a key.
 pub(crate) fn describe_key_alarm(inventory: &Inventory) -> Option<String> {
     let disabled_keys = inventory.statements.get_disabled_keys();
-    let refutation @ Refutation { epoch, slice } = disabled_keys.values().next()?;
+    let Some(refutation @ Refutation { epoch, slice }) = disabled_keys.values().next() else {
+        let epochs = inventory.statements.get_orphaned_epochs().iter();
+        let epoch_count: u64 = epochs
+            .flat_map(|epochs| inventory.manifest_epochs.gaps(epochs))
+            .map(|gap| gap.end - gap.start)
+            .sum();
+        return (epoch_count > 0).then(|| {
+            format!(
+                "{epoch_count} epochs have lost their manifest with a key that manifests.keys of the genesis file no \
+                 longer lists, so joins download them whole; list that key again if it is not stolen, until another has \
+                 signed them"
+            )
+        });
+    };
     let subject = match refutation.get_interval() {
         Some(interval) => format!("the certificate bundle of interval {interval}"),
         None => format!("the manifest of epoch {epoch} at slice {slice}"),

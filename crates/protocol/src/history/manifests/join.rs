@@ -44,7 +44,7 @@ const LIMITED_DISCOVERY_TIME: Duration = Duration::from_secs(10);
 const DISCARD_BYTES_PER_S: u64 = 12_500_000;
 /// The share of the slice that a node copies from a slow id before its search for faster holders has ended.
 const MAX_DISCARDED_SHARE: f64 = 0.02;
-/// A node waits this long for an archive before it audits its epochs, and before a rebuild also as long as that would take.
+/// A node waits this long for an archive before it audits its epochs. It waits on until an audit finds them saved.
 pub(crate) const ARCHIVE_OUTAGE_TIME: Duration = Duration::from_mins(10);
 /// The delay after an audit that has not found history saved. It doubles up to the periodic audits' interval.
 const MIN_AUDIT_DELAY: Duration = Duration::from_secs(60);
@@ -122,6 +122,11 @@ impl SliceJoin {
     /// Whether droplets of the current slice id have arrived, and a peer still offers more.
     pub(crate) fn is_supplied(&self) -> bool {
         self.copier.droplet_count > self.discarded_droplet_count && !self.lacks_source
+    }
+
+    /// The number of droplets that the node has copied and verified since its start.
+    pub(crate) fn get_droplet_count(&self) -> u64 {
+        self.copier.droplet_count
     }
 
     /// The verified droplets of the slices that are not stored yet.
@@ -335,8 +340,7 @@ impl SliceJoin {
         let archived_epochs = find_archived_epochs(node, needed);
         let mut grace_time = Duration::from_secs(discarded_bytes / DISCARD_BYTES_PER_S);
         if !archived_epochs.is_empty() {
-            let rebuilt_bytes = if can_redraw { 0 } else { local.count_body_bytes(&archived_epochs) };
-            grace_time += ARCHIVE_OUTAGE_TIME + Duration::from_secs(rebuilt_bytes / DISCARD_BYTES_PER_S);
+            grace_time += ARCHIVE_OUTAGE_TIME;
         }
         attempt.review(
             node,

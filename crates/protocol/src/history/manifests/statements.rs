@@ -1,9 +1,12 @@
-//! Fetches each statement of a manifest key of which a peer claims a newer version.
+//! Fetches each statement of a manifest key of which a peer claims a newer version, and the superseded
+//! statements that may attest a disputed entry.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use cistern_code::certificates::get_interval;
-use cistern_code::statement::{MAX_STATEMENT_BYTES, PageId, Topic};
+use cistern_code::statement::{MAX_STATEMENT_BYTES, PageId, Topic, Version};
+use rand::seq::IteratorRandom;
 use rangemap::RangeSet;
 
 use crate::fetch::{Need, Priority, Requester};
@@ -11,19 +14,42 @@ use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
 use crate::wire::event::Actions;
 use crate::wire::ids::ConnectionId;
-use crate::wire::manifest_keys::{KeyClaims, StatementClaim, StatementRequest};
+use crate::wire::manifest_keys::{KeyClaims, MAX_CLAIMED_PAGES, PageClaim, StatementClaim, StatementRequest};
 use crate::wire::message::Request;
 
 /// A peer is asked only for this many of the first pages that it claims of one key and topic.
 const MAX_ACTIVE_COUNT: usize = 4;
+/// While no dispute ends, the delay between rounds of requests doubles from the first value to the second.
+const MIN_DISPUTE_DELAY: Duration = Duration::from_millis(100);
+const MAX_DISPUTE_DELAY: Duration = Duration::from_mins(10);
+const DISPUTES_PER_ROUND: usize = 8;
 
 #[derive(Debug, Default)]
 pub(crate) struct StatementSync {
     /// The peers that may claim an entry which this node lacks.
     sources: BTreeSet<ConnectionId>,
+    dispute_count: usize,
+    dispute_delay: Duration,
+    next_dispute_round_at: Duration,
 }
 
 impl StatementSync {
+    pub(crate) fn handle_page_claim(
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        connection: ConnectionId,
+        mut claim: PageClaim,
+    ) {
+        let Some(peer) = fetcher.peers.get_mut(connection) else { return };
+        if node.local.get_inventory().statements.is_enabled(&claim.key) && !peer.is_conflicting() {
+            claim.entry_counts.truncate(MAX_CLAIMED_PAGES);
+            claim.entry_counts.shrink_to_fit();
+            peer.page_claims
+                .retain(|(held, _)| (held.key, held.first_page.topic) != (claim.key, claim.first_page.topic));
+            peer.page_claims.push((claim, 0));
+        }
+    }
+
     pub(crate) fn handle_claims(
         &mut self,
         node: &NodeState,
@@ -47,43 +73,105 @@ impl StatementSync {
         if peer.is_conflicting() {
             claims.withdraw_offers();
         }
+        peer.page_claims.retain_mut(|(page_claim, offset)| {
+            *offset = 0;
+            claims.statements.iter().any(|claim| page_claim.completes_claim(claim))
+        });
         peer.key_claims = claims;
         self.sources.insert(connection);
     }
 
     pub(super) fn poll(&mut self, node: &NodeState, fetcher: &mut Fetcher, actions: &mut Actions) {
+        self.poll_disputes(node, fetcher, actions);
         if !fetcher.take_poll(node, Requester::Statements) {
             return;
         }
         let mut requests = BTreeSet::new();
         self.sources.retain(|&connection| {
-            let Some(peer) = fetcher.peers.get(connection) else { return false };
+            let Some(peer) = fetcher.peers.get_mut(connection) else { return false };
+            for (claim, offset) in &mut peer.page_claims {
+                *offset = iter_page_requests(node, claim, *offset)
+                    .next()
+                    .map_or(claim.entry_counts.len(), |entry| entry.0);
+            }
             let mut claims =
                 peer.key_claims.statements.iter().filter(|claim| is_ahead(node, claim)).peekable();
-            let is_source = claims.peek().is_some();
+            let is_source = claims.peek().is_some()
+                || peer.page_claims.iter().any(|(claim, offset)| *offset < claim.entry_counts.len());
             if peer.can_take_request(node.get_time()) {
                 requests.extend(claims.flat_map(|claim| iter_requests(node, claim).take(MAX_ACTIVE_COUNT)));
+                for (claim, offset) in &peer.page_claims {
+                    let last_page = get_last_page(node, claim.first_page.topic);
+                    let page_requests = iter_page_requests(node, claim, *offset).map(|entry| entry.1);
+                    requests.extend(
+                        page_requests.take(MAX_ACTIVE_COUNT).filter(|request| request.page <= last_page),
+                    );
+                }
             }
             is_source
         });
         for request in requests {
-            let request = Request::Statement(Box::new(request));
-            fetcher.get_engine(node, actions).fetch_announced(Need::new(
-                Requester::Statements,
-                Priority::Bulk,
-                request,
-                MAX_STATEMENT_BYTES,
-            ));
+            fetcher.get_engine(node, actions).fetch_announced(create_need(request));
         }
+    }
+
+    /// No claim shows who holds a superseded statement, so random peers are asked.
+    fn poll_disputes(&mut self, node: &NodeState, fetcher: &mut Fetcher, actions: &mut Actions) {
+        let (now, index) = (node.get_time(), &node.local.get_inventory().statements);
+        let dispute_count = index.iter_disputes().count();
+        if std::mem::replace(&mut self.dispute_count, dispute_count) != dispute_count {
+            self.dispute_delay = Duration::ZERO;
+            self.next_dispute_round_at = self.next_dispute_round_at.min(now + MIN_DISPUTE_DELAY);
+        }
+        if dispute_count == 0 || now < self.next_dispute_round_at {
+            return;
+        }
+        let mut has_request = false;
+        for (page, key, generation) in index.iter_disputes().sample(&mut fetcher.rng, DISPUTES_PER_ROUND) {
+            let sources = fetcher.peers.iter().filter(|(_, peer)| {
+                let mut claims = peer.key_claims.statements.iter();
+                peer.can_take_request(now)
+                    && claims.any(|claim| (claim.key, claim.topic) == (key, page.topic))
+            });
+            let Some((source, _)) = sources.choose(&mut fetcher.rng) else { continue };
+            let request =
+                StatementRequest { key, page, held_version: Version { generation, entry_count: 0 } };
+            has_request |=
+                fetcher.get_engine(node, actions).fetch_from(create_need(request), source).is_some();
+        }
+        if has_request {
+            self.dispute_delay = (2 * self.dispute_delay).clamp(MIN_DISPUTE_DELAY, MAX_DISPUTE_DELAY);
+        }
+        self.next_dispute_round_at = now + self.dispute_delay.max(MIN_DISPUTE_DELAY);
     }
 }
 
-/// The indices of the statements on `topic` that peers other than suspects claim, and that this node lacks.
+fn create_need(request: StatementRequest) -> Need {
+    Need::new(
+        Requester::Statements,
+        Priority::Bulk,
+        Request::Statement(Box::new(request)),
+        MAX_STATEMENT_BYTES,
+    )
+}
+
+/// A superset of the indices on `topic` that are disputed, or that peers other than suspects claim and this node lacks.
 pub(crate) fn list_unfetched_indices(node: &NodeState, fetcher: &Fetcher, topic: Topic) -> RangeSet<u64> {
-    let peers = fetcher.peers.iter().filter(|(_, peer)| !peer.is_suspect());
-    (peers.flat_map(|(_, peer)| &peer.key_claims.statements))
+    let iter_peers = || fetcher.peers.iter().map(|(_, peer)| peer).filter(|peer| !peer.is_suspect());
+    let paged_indices = (iter_peers().flat_map(|peer| &peer.page_claims))
+        .filter(|(claim, _)| claim.first_page.topic == topic)
+        .filter_map(|(claim, offset)| {
+            let (first, last) = (claim.get_page(*offset)?.0, claim.get_page(claim.entry_counts.len() - 1)?.0);
+            Some(first.get_indices().start..last.get_indices().end)
+        });
+    let disputed_indices = (node.local.get_inventory().statements.iter_disputes())
+        .filter(|(page, ..)| page.topic == topic)
+        .map(|(page, ..)| page.get_indices());
+    (iter_peers().flat_map(|peer| &peer.key_claims.statements))
         .filter(|claim| claim.topic == topic && is_ahead(node, claim))
         .flat_map(|claim| claim.signed.indices.iter().cloned())
+        .chain(paged_indices)
+        .chain(disputed_indices)
         .collect()
 }
 
@@ -96,17 +184,36 @@ fn is_ahead(node: &NodeState, StatementClaim { key, topic, signed }: &StatementC
     })
 }
 
-/// Pages beyond the local chain are left out, so that a stolen key cannot fill the disk.
-fn iter_requests(node: &NodeState, claim: &StatementClaim) -> impl Iterator<Item = StatementRequest> {
-    let (&StatementClaim { key, topic, .. }, local) = (claim, &node.local);
+/// Pages beyond the local chain are not requested, so that a stolen key cannot fill the disk.
+fn get_last_page(node: &NodeState, topic: Topic) -> PageId {
     let next_index = match topic {
-        Topic::Manifest | Topic::Archived => local.get_epoch_count(),
-        Topic::BundleRoot => get_interval(local.get_next_height()),
+        Topic::Manifest | Topic::Archived => node.local.get_epoch_count(),
+        Topic::BundleRoot => get_interval(node.local.get_next_height()),
     };
-    let held = local.get_inventory().statements.get_signed(&key, topic);
-    let pages =
-        (0..=PageId::from_index(topic, next_index).number).map(move |number| PageId { topic, number });
+    PageId::from_index(topic, next_index)
+}
+
+fn iter_requests(node: &NodeState, claim: &StatementClaim) -> impl Iterator<Item = StatementRequest> {
+    let &StatementClaim { key, topic, .. } = claim;
+    let held = node.local.get_inventory().statements.get_signed(&key, topic);
+    let pages = (0..=get_last_page(node, topic).number).map(move |number| PageId { topic, number });
     pages
         .filter_map(move |page| Some(StatementRequest { key, page, held_version: held?.get_version(page) }))
         .filter(|request| claim.offers_statement(request))
+}
+
+/// Returns the offset and the request of each page of `claim`, from `first_offset` on, that this node lacks.
+fn iter_page_requests(
+    node: &NodeState,
+    claim: &PageClaim,
+    first_offset: usize,
+) -> impl Iterator<Item = (usize, StatementRequest)> {
+    let (key, index) = (claim.key, &node.local.get_inventory().statements);
+    let held = index.get_signed(&key, claim.first_page.topic).filter(|_| index.is_enabled(&key));
+    (first_offset..claim.entry_counts.len())
+        .map_while(move |offset| {
+            let (page, _) = claim.get_page(offset)?;
+            Some((offset, StatementRequest { key, page, held_version: held?.get_version(page) }))
+        })
+        .filter(|(_, request)| claim.offers_statement(request))
 }

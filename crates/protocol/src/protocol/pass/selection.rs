@@ -8,7 +8,8 @@ use crate::state::repair_lists::request_repair_lists;
 impl Protocol {
     pub(super) fn select_epochs(&mut self) {
         let Self { node, peering, fetcher, actions, .. } = self;
-        self.archive_search.poll(node, peering, fetcher, actions, self.retention.has_joined);
+        let droplet_count = self.manifests.join.get_droplet_count();
+        self.archive_search.poll(node, peering, fetcher, actions, self.retention.has_joined, droplet_count);
         self.streams.mark_slow_consumers(node);
         let deferred_epochs = self.manifests.join.get_deferred_epochs();
         let (audited_count, output_heights) =
