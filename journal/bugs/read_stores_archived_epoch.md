@@ -8,4 +8,5 @@
 - **Rejected:** storing the bodies and deleting them without a proof, as a reader does. A POST or a drain may have come to count on the same bodies.
 - **Cost:** a repeated read downloads its block again, unless `--cache-limit` is set. Such a stream has less in flight than a fetch for the store.
   Where peers offer only parts of an unarchived epoch, the bodies are still stored, since the decoder takes them from there.
-- **Tests:** `stream_stores_no_body_of_a_saved_epoch_that_one_peer_offers_raw`, `checks/regressions/read_stores_archived_epoch.py`.
+- **Tests:** `stream_stores_no_body_of_a_saved_epoch_that_one_peer_offers_raw`, and `read_stores_archived_epoch.py` and
+  `stream_stores_archived_history.py` in `checks/regressions`.

@@ -246,6 +246,10 @@ pub struct Sample {
 /// The result of a [`Job`], or a change in the store. Fields repeat those of the job.
 #[derive(Debug)]
 #[expect(missing_docs, reason = "the fields are documented on `Job`")]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "every stored body changes the inventory, and a box would allocate for each"
+)]
 pub enum Outcome {
     /// The header chain has this tip, and its new headers sealed these epochs.
     ChainChanged { tip: Option<Tip>, sealed: Vec<EpochSummary> },

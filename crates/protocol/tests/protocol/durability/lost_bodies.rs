@@ -68,3 +68,18 @@ fn every_role_fetches_lost_unsealed_bodies() {
         assert_eq!(network.inventory.raw_heights, create_set(2..3), "{role:?}");
     }
 }
+
+#[test]
+fn safe_audit_of_another_epoch_neither_releases_a_lost_log_nor_prevents_its_proof() {
+    const EPOCH_COUNT: u64 = 30;
+    let inventory = Inventory { slice_epochs: create_set(0..EPOCH_COUNT), ..Inventory::default() };
+    let mut network = Network::new(EPOCH_COUNT, inventory);
+    network.answers_pings = true;
+    network.add_holders(0..12, Honest).run_for(1).protocol.request_audit(Some(0));
+    assert_eq!(network.run_for(30).get_status().coverage.coverage_verdict, coverage::CoverageVerdict::Safe);
+    assert_eq!(network.inventory.saved_epochs, create_set(0..1));
+    network.inventory.lost_heights = create_set(40..42);
+    network.publish_inventory();
+    assert!(network.run_for(10).inventory.lost_heights.is_empty());
+    assert_eq!(network.opened_epochs, [20]);
+}
