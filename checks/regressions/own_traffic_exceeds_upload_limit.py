@@ -1,4 +1,4 @@
-"""A node stays within a small `--monthly-upload-limit` while peers keep connecting, also after a start with a wrong date.
+"""A node stays within a small `--monthly-upload-limit` while peers keep connecting, also with a wrong date.
 
 It serves again once all nodes agree that 32 days have passed. Requires libfaketime. With CISTERN_CONTROL=1 one peer
 connects once, and the date of the second start is right.
