@@ -55,6 +55,10 @@ pub struct Options {
     #[arg(long, value_name = "SECONDS", default_value_t = 0.0)]
     pub ledger_outage_s: f64,
 
+    /// Let each uplink serve its connections in turn, as a fair-queueing router and --upload-limit do
+    #[arg(long)]
+    pub fair_queueing: bool,
+
     /// The resolution of time, which must divide 50. A longer tick runs faster and adds latency [default: 0.5]
     #[arg(long, value_name = "MS")]
     pub tick_ms: Option<f64>,

@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 
 use super::packet::Segment;
-use super::tcp::PACKET_BYTES;
 use crate::time::{NEVER_NS, convert_to_ns};
 
 /// That of the machines against which the model is calibrated. Home modems have 300 to 1,000.
@@ -46,9 +45,7 @@ impl<T> Link<T> {
     /// Reserves the time to transmit `segment`, or marks it as dropped if the buffer is full.
     pub fn admit_segment(&mut self, now_ns: u64, segment: &mut Segment) {
         let max_delay_ns = self.max_queue_delay_ns.max(self.compute_transmission_ns(MIN_BUFFER_BYTES));
-        // The limit is in bytes, so a short packet fits where a full one does not.
-        segment.is_dropped |=
-            self.get_queue_delay_ns(now_ns) > max_delay_ns && segment.byte_count >= PACKET_BYTES;
+        segment.is_dropped |= self.get_queue_delay_ns(now_ns) > max_delay_ns && segment.is_bulk();
         if !segment.is_dropped {
             // The first packets of a segment are forwarded while its last ones still cross the previous link.
             let start_ns = self.free_at_ns.max(now_ns.saturating_sub(segment.transmission_ns));

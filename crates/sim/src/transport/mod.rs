@@ -25,7 +25,7 @@ pub use self::packet::Packet;
 use self::packet::{Body, Socket};
 use self::send::OutboundMessage;
 use crate::counters::{Counter, Counters};
-use crate::time::{STEP_NS, TimerQueue, convert_to_ns, round_down_ns};
+use crate::time::{NEVER_NS, STEP_NS, TimerQueue, convert_to_ns, round_down_ns};
 use crate::traffic::TrafficBytes;
 use crate::world::{NodeIndex, World};
 
@@ -89,6 +89,8 @@ impl Transport {
         // The packets of one tick arrive together, and that alone must not fill the buffer.
         let queue_ms = world.plans[node].group.queue_ms.unwrap_or(DEFAULT_QUEUE_MS);
         let max_queue_delay_ns = convert_to_ns(queue_ms / 1000.0).max(world.tick_ns);
+        // A fair queue holds one segment of each connection, and drops none.
+        let max_uplink_delay_ns = if world.options.fair_queueing { NEVER_NS } else { max_queue_delay_ns };
         Self {
             node,
             tick_ns: world.tick_ns,
@@ -101,7 +103,7 @@ impl Transport {
             outbound_sockets: Vec::new(),
             endpoints: FxHashMap::default(),
             closing_endpoints: FxHashMap::default(),
-            uplink: Link::new(get_bytes_per_s(profile.uplink_mbit), max_queue_delay_ns),
+            uplink: Link::new(get_bytes_per_s(profile.uplink_mbit), max_uplink_delay_ns),
             downlink: Link::new(get_bytes_per_s(profile.downlink_mbit), max_queue_delay_ns),
             timers: TimerQueue::default(),
             held_packets: Vec::new(),
@@ -226,6 +228,10 @@ impl Transport {
     fn send_packet(&mut self, context: &Context, connection: ConnectionId, remote: Socket, body: Body) {
         let packet =
             Packet { sender: Socket { node: self.node, connection }, connection: remote.connection, body };
+        let is_bulk = matches!(&packet.body, Body::Segment(segment) if segment.is_bulk());
+        if context.world.options.fair_queueing && !is_bulk {
+            return self.post_packet(context, context.now_ns, remote.node, packet);
+        }
         self.uplink.push_packet(context.now_ns, (remote.node, packet));
         self.post_packets(context);
     }
@@ -236,14 +242,19 @@ impl Transport {
         let end_ns =
             if self.key.is_some() { (context.now_ns + 1).next_multiple_of(STEP_NS) } else { u64::MAX };
         while let Some((time_ns, (receiver, packet))) = self.uplink.pop_packet(end_ns) {
-            let latency_count =
-                if matches!(packet.body, Body::Connect | Body::SimultaneousConnect) { 3 } else { 1 };
-            let arrival_ns = round_down_ns(time_ns, self.tick_ns).max(context.now_ns)
-                + latency_count * context.world.get_latency_ns(self.node, receiver);
-            self.packet_count += 1;
-            let rank = (self.node as u64) << SEQUENCE_BITS | self.packet_count;
-            context.world.post_packet(receiver, arrival_ns, rank, packet);
+            self.post_packet(context, time_ns, receiver, packet);
         }
+    }
+
+    /// Posts a packet that leaves the uplink at `time_ns`.
+    fn post_packet(&mut self, context: &Context, time_ns: u64, receiver: NodeIndex, packet: Packet) {
+        let latency_count =
+            if matches!(packet.body, Body::Connect | Body::SimultaneousConnect) { 3 } else { 1 };
+        let arrival_ns = round_down_ns(time_ns, self.tick_ns).max(context.now_ns)
+            + latency_count * context.world.get_latency_ns(self.node, receiver);
+        self.packet_count += 1;
+        let rank = (self.node as u64) << SEQUENCE_BITS | self.packet_count;
+        context.world.post_packet(receiver, arrival_ns, rank, packet);
     }
 
     fn remove_endpoint(&mut self, context: &mut Context, connection: ConnectionId) -> Option<Box<Endpoint>> {

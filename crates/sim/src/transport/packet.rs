@@ -2,7 +2,7 @@
 
 use cistern_protocol::{ConnectionId, Control, PeerKey, RequestId};
 
-use super::tcp::DeliveryState;
+use super::tcp::{DeliveryState, PACKET_BYTES};
 use crate::payload::Payload;
 use crate::world::NodeIndex;
 
@@ -53,6 +53,13 @@ pub struct Segment {
     pub is_retransmitted: bool,
     /// Whether a partition or a pause delayed it or its ACK, so that it measures nothing.
     pub was_held: bool,
+}
+
+impl Segment {
+    /// Whether it fills a packet. A shorter one fits into a full buffer, and passes a fair queue.
+    pub fn is_bulk(&self) -> bool {
+        self.byte_count >= PACKET_BYTES
+    }
 }
 
 pub enum Frame {

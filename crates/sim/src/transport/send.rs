@@ -153,6 +153,9 @@ impl Transport {
         endpoint.sender.has_timer = false;
         if let Some(mut segment) = endpoint.sender.take_segment(context.now_ns, self.tick_ns) {
             self.uplink.admit_segment(context.now_ns, &mut segment);
+            if context.world.options.fair_queueing && segment.is_bulk() {
+                endpoint.sender.pause_until(context.now_ns + self.uplink.get_queue_delay_ns(context.now_ns));
+            }
             let remote = endpoint.remote;
             self.send_packet(context, connection, remote, Body::Segment(segment));
         }

@@ -133,6 +133,11 @@ impl Sender {
         Some(segment)
     }
 
+    /// Sends no further segment before `time_ns`.
+    pub fn pause_until(&mut self, time_ns: u64) {
+        self.next_send_ns = self.next_send_ns.max(time_ns);
+    }
+
     /// Takes a segment back from the receiver. A dropped one is thus retransmitted after one round trip.
     pub fn handle_ack(&mut self, now_ns: u64, mut segment: Box<Segment>) {
         let packet_count = count_packets(segment.byte_count);
