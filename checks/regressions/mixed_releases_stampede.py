@@ -52,7 +52,7 @@ def get_output_path(node: Node) -> Path:
 
 
 def find_errors(chain: Chain, holders: Sequence[Node], joiners: Sequence[Node]) -> Iterator[str]:
-    started_at, ready_times_s, unready_indices = time.monotonic(), dict[int, int](), set[int]()
+    started_at, ready_times_s, unready_reasons = time.monotonic(), dict[int, int](), dict[int, str]()
     for joiner in joiners:
         joiner.start_process(*OPTIONS, "--output", get_output_path(joiner))
 
@@ -60,9 +60,9 @@ def find_errors(chain: Chain, holders: Sequence[Node], joiners: Sequence[Node]) 
         for index, status in enumerate(get_statuses(joiners)):
             if status.get("ready"):
                 ready_times_s.setdefault(index, round(time.monotonic() - started_at))
-        unready_indices.update(
-            index for index, status in enumerate(get_statuses(holders)) if status.get("ready") is False
-        )
+        for index, status in enumerate(get_statuses(holders)):
+            if status.get("ready") is False:
+                unready_reasons.setdefault(index, status["not_ready_reason"])
         time.sleep(2)
         return len(ready_times_s) == JOINER_COUNT
 
@@ -72,8 +72,8 @@ def find_errors(chain: Chain, holders: Sequence[Node], joiners: Sequence[Node]) 
         log_progress(
             label, "joined in", sorted(time_s for index, time_s in ready_times_s.items() if index % 2 == parity)
         )
-    if unready_indices:
-        yield f"holders {sorted(unready_indices)} lost readiness"
+    if unready_reasons:
+        yield f"holders lost readiness: {dict(sorted(unready_reasons.items()))}"
     nodes = [*holders, *joiners]
     expected_fields = {"ready": True, "slice_epoch_count": 5, "unsaved_epoch_count": 0, "banned_peer_count": 0}
     if not wait_for_nodes(nodes, lambda status: expected_fields.items() <= status.items(), PRUNE_TIMEOUT_S):

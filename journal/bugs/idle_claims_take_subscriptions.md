@@ -34,4 +34,4 @@ Treating a body older than five blocks like history, and asking `Syncing` peers 
 ## Open
 
 A few undialable followers still lose a block every 10 s, and the run ends before it shows whether they would lose readiness. Each has 12 to 16 honest holders among about 55 peers, of which
-30 are joiners. Of the two worst, with uplinks of 2 and 4 Mbit/s, neither was traced to its cause.
+30 are joiners. Of the two worst, with uplinks of 2 and 4 Mbit/s, neither was traced to its cause. [A later fix](unbounded_slots_starve_followers.md) found two causes.

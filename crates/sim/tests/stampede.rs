@@ -141,6 +141,28 @@ fn false_standing_requests_and_false_spare_capacity_hide_no_undialable_holder() 
 }
 
 #[test]
+fn holders_stay_near_the_tip_while_joiners_fill_fair_queueing_uplinks() {
+    // The joiners lack more than the uplinks can send before the timeout.
+    let text = include_str!("../../../scenarios/simulated/home-stampede-small.toml")
+        .replace("timeout_s = 900", "timeout_s = 110")
+        .replace("270 MB", "600 MB")
+        .replace("200 MB", "500 MB")
+        .replace("[15, 20]", "[10, 15]");
+    let options = Options {
+        tick_ms: Some(10.0),
+        max_address_count: Some(512),
+        fair_queueing: true,
+        ..Options::default()
+    };
+    let report = run_simulation(&Scenario::parse(&text).unwrap(), &options).unwrap();
+    assert!(report.summary.violations.is_empty(), "{report}");
+    for group in ["honest", "undialable-honest"] {
+        let lag = report.profiles[group].tip_lag_blocks.unwrap();
+        assert!(lag.p99 <= 4.0 && lag.max <= 6.0, "{report}");
+    }
+}
+
+#[test]
 fn tail_uses_the_idle_decode_budget_of_a_joiner() {
     // The limit on bodies alone admits two of these at a time, which takes 52 s.
     let report = run_scenario(

@@ -88,6 +88,14 @@ pub(super) struct Responses {
     drain_records: FxHashMap<ClientGroup, DrainRecord>,
 }
 
+/// The responses that hold a slot.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct SlotLoad {
+    pub response_count: usize,
+    pub byte_count: u64,
+    pub first_started_at: Option<Duration>,
+}
+
 /// The last response of a group, if its socket was slow to take it.
 #[derive(Debug)]
 struct DrainRecord {
@@ -262,6 +270,17 @@ impl Responses {
         self.iter_slot_holders(idle_at)
             .filter(|response| response.classified.byte_count > SMALL_RESPONSE_BYTES)
             .count()
+    }
+
+    /// Unless `counts_overtaken`, it omits the responses that a faster client has overtaken.
+    pub(super) fn compute_slot_load(&self, idle_at: Duration, counts_overtaken: bool) -> SlotLoad {
+        let holders =
+            self.iter_slot_holders(idle_at).filter(|response| counts_overtaken || !response.is_overtaken);
+        holders.fold(SlotLoad::default(), |load, response| SlotLoad {
+            response_count: load.response_count + 1,
+            byte_count: load.byte_count + response.classified.byte_count,
+            first_started_at: Some(response.started_at.min(load.first_started_at.unwrap_or(Duration::MAX))),
+        })
     }
 
     /// Whether `slot_bytes` admit any response, and whether they admit a small one.

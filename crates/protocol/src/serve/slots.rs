@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use super::load_limit::{LoadLimit, MAX_NEEDED_RESPONSE_COUNT, MAX_SLOT_TIME_S};
 use super::queue_delay::QueueDelay;
 use super::responses::Responses;
 
@@ -33,11 +34,8 @@ const MIN_VISIBLE_BUSY_FRACTION: f64 = 0.5;
 /// The decline drains this node's own queue sooner than this. A delay that remains is that of a longer route or of
 /// another upload, and becomes part of the base delays.
 const MAX_QUEUE_LIFETIME: Duration = Duration::from_secs(30);
-/// Slots are excessive if they hold more than this time of an uplink that has this fraction of its full rate, in more
-/// responses than any uplink needs to stay full.
-const MAX_SLOT_TIME_S: f64 = 1.0;
+/// Slots are excessive if they hold more than any uplink needs to stay full, at this fraction of the full rate.
 const FULL_RATE_FRACTION: f64 = 0.8;
-const MAX_NEEDED_RESPONSE_COUNT: usize = 8;
 const EXCESS_DECLINE_PER_S: f64 = 0.3;
 const RATE_TIME_CONSTANT_S: f64 = 2.0;
 /// New blocks are late from this lag on. Each response then has this much of the uplink's rate for each block of the lag, up to
@@ -68,6 +66,7 @@ pub(super) struct Slots {
     /// The moving average of the rate at which sockets take responses, and its value when the uplink was last mostly busy.
     bytes_per_s: f64,
     full_bytes_per_s: f64,
+    load_limit: LoadLimit,
 }
 
 impl Slots {
@@ -86,6 +85,26 @@ impl Slots {
         let response_bytes_per_s =
             RESPONSE_BYTES_PER_S_PER_BLOCK * lag_block_count.min(MAX_COUNTED_BLOCK_COUNT);
         ((self.bytes_per_s / response_bytes_per_s as f64).ceil() as usize).max(MIN_RESPONSE_COUNT)
+    }
+
+    /// Whether the [`LoadLimit`] admits another response. It applies only while echoes show no queue.
+    pub(super) fn is_below_load_limit(
+        &self,
+        now: Duration,
+        responses: &Responses,
+        counts_overtaken: bool,
+    ) -> bool {
+        now < self.queue_visible_until
+            || self.load_limit.has_capacity(
+                now,
+                responses.compute_slot_load(self.idle_at, counts_overtaken),
+                self.bytes_per_s,
+            )
+    }
+
+    /// Whether the uplink is full, by its echoes or by its rate. One slow client can cause the latter.
+    pub(super) fn may_be_full(&self, now: Duration) -> bool {
+        self.was_recently_full(now) || self.load_limit.is_saturated(now)
     }
 
     pub(super) fn is_in_slow_start(&self) -> bool {
@@ -128,7 +147,7 @@ impl Slots {
         let elapsed_s = (now - std::mem::replace(&mut self.sampled_at, now)).as_secs_f64();
         self.busy_fraction += elapsed_s.min(MAX_BUSY_SAMPLE_S) / BUSY_TIME_CONSTANT_S
             * (f64::from(is_busy) - self.busy_fraction);
-        self.update_rate(elapsed_s, responses);
+        self.update_rate(now, elapsed_s, responses);
         let is_excessive = self.is_excessive(now, responses);
         if !is_busy && !is_excessive {
             self.idle_at = now;
@@ -153,11 +172,17 @@ impl Slots {
             (self.byte_count * (change_per_s * elapsed_s.min(max_elapsed_s)).exp()).max(MIN_BYTES);
     }
 
-    fn update_rate(&mut self, elapsed_s: f64, responses: &Responses) {
+    fn update_rate(&mut self, now: Duration, elapsed_s: f64, responses: &Responses) {
         let added_bytes = responses.total_sent_bytes
             - std::mem::replace(&mut self.total_sent_bytes, responses.total_sent_bytes);
         self.bytes_per_s = (self.bytes_per_s * RATE_TIME_CONSTANT_S + added_bytes as f64)
             / (RATE_TIME_CONSTANT_S + elapsed_s);
+        self.load_limit.add_sample(
+            now,
+            elapsed_s,
+            added_bytes,
+            responses.compute_slot_load(self.idle_at, true),
+        );
         if self.is_mostly_busy() {
             self.full_bytes_per_s = self.bytes_per_s;
         }

@@ -251,6 +251,36 @@ fn node_that_lags_shares_a_full_uplink_among_few_responses_although_echoes_pass_
     }
 }
 
+/// Returns a server whose slots hold every request, as they do after a time with few clients.
+fn create_server_with_open_slots() -> ServeQueue {
+    let mut server = ServeQueue::new(MAX_UNSENT_BYTES);
+    server.slots.record_delivery(MAX_UNSENT_BYTES);
+    server
+}
+
+#[test]
+fn node_that_does_not_lag_bounds_its_responses_although_echoes_pass_its_queue() {
+    for (uplink_bytes_per_s, client_count) in [(1e6, 50), (4e6, 100)] {
+        let mut clients = Vec::from_iter((0..client_count).map(|_| create_client(1, 1e12)));
+        let step = Duration::from_millis(20);
+        run_queue(create_server_with_open_slots(), uplink_bytes_per_s, &mut clients, step, 15_000);
+        assert!(count_received_bytes(&clients) > 0.95 * 300.0 * uplink_bytes_per_s, "{uplink_bytes_per_s}");
+        // The first response of each client starts before any is slow.
+        let p90_duration = compute_p90(clients.iter().flat_map(|client| &client.durations[1..]));
+        let response_count = p90_duration.as_secs_f64() * uplink_bytes_per_s / DROPLET_BYTES as f64;
+        assert!(response_count < 0.4 * f64::from(client_count), "{response_count} of {client_count}");
+    }
+}
+
+#[test]
+fn bound_on_responses_grows_while_slow_clients_limit_the_rate() {
+    const DOWNLINK_BYTES_PER_S: f64 = 50e3;
+    let mut clients = Vec::from_iter((0..100).map(|_| create_client(1, DOWNLINK_BYTES_PER_S)));
+    run_queue(create_server_with_open_slots(), 100e6, &mut clients, Duration::from_millis(20), 15_000);
+    let utilization = count_received_bytes(&clients) / (100.0 * 300.0 * DOWNLINK_BYTES_PER_S);
+    assert!(utilization > 0.75, "{utilization}");
+}
+
 #[test]
 fn overload_starves_no_request() {
     let mut clients: Vec<_> = (0..100).map(|_| create_client(4, 1e12)).collect();

@@ -27,9 +27,12 @@ const MAX_WAITING_BODY_COUNT: usize = 4;
 const MAX_SCARCE_PART_COUNT: usize = 16;
 /// A body is late once the chain has this many headers from its own on.
 const MIN_HEDGED_AGE_BLOCK_COUNT: u64 = 3;
-/// Its last pieces are hedged if they take this many typical latencies.
-const MAX_HEDGED_PIECE_COUNT: u32 = 4;
+/// Its last pieces are hedged, up to this many requests for each, while they need this many latencies of the best other source.
+const MAX_HEDGED_PIECE_COUNT: u32 = 8;
+const MAX_PIECE_CLAIM_COUNT: usize = 4;
 const HEDGED_LATENCY_COUNT: f64 = 2.0;
+/// The least of many estimates is too low.
+const MIN_HEDGE_LATENCY_S: f64 = 0.5;
 /// A joiner needs none of this many newest bodies to become ready. They are half of the lag that readiness allows.
 const OPTIONAL_BLOCK_COUNT: u64 = 7;
 
@@ -302,8 +305,8 @@ impl Assignment<'_> {
         Some(heights.end)
     }
 
-    /// Repeats the slow requests for the last pieces of a follower's late body once. Among loaded peers, the slowest of a body's pieces
-    /// takes ten times as long as the median one.
+    /// Repeats the slow requests for the last pieces of a follower's late body. Loaded peers differ fiftyfold in their latency, so
+    /// the typical one is no measure of what a hedge gains.
     fn hedge_last_pieces(&mut self, height: u64, lacking_pieces: PieceMask) {
         let (now, Fetcher { peers, requests, .. }) = (self.node.get_time(), &*self.fetcher);
         let age = self.node.local.get_next_height() - height;
@@ -311,25 +314,30 @@ impl Assignment<'_> {
             || !(MIN_HEDGED_AGE_BLOCK_COUNT..=MAX_NEW_BLOCK_COUNT).contains(&age)
             || lacking_pieces.count_ones() > MAX_HEDGED_PIECE_COUNT
             || requests.is_link_limited()
-            || !peers.are_loaded()
+            || peers.iter().all(|(_, peer)| peer.announcement.load != Load::Serving)
         {
             return;
         }
         let find_hedge = |index| {
             let request = Request::BodyPiece { height, index };
-            let mut claims = requests.iter_claims(Requester::Bodies).filter(|claim| claim.request == request);
-            let claim = requests.get(claims.next()?.id).filter(|_| claims.next().is_none())?;
-            let latency_s = peers.typical.get_latency_s(claim.byte_count);
-            if claim.estimate_duration_s() < HEDGED_LATENCY_COUNT * latency_s
-                || claim.estimate_remaining_s(now) < latency_s
-            {
-                return None;
-            }
+            let claims = requests.iter_claims(Requester::Bodies).filter(|claim| claim.request == request);
+            // A response that is being verified is no longer pending, and needs no hedge.
+            let claims = claims.map(|claim| requests.get(claim.id)).collect::<Option<Vec<_>>>()?;
+            let byte_count = claims.first().filter(|_| claims.len() < MAX_PIECE_CLAIM_COUNT)?.byte_count;
             let sources = peers.iter_listed(&self.holders).filter(|(source, peer)| {
-                *source != claim.connection && peer.is_reliable(now) && peer.offers_response(&request)
+                claims.iter().all(|claim| claim.connection != *source)
+                    && peer.is_reliable(now)
+                    && peer.offers_response(&request)
+            });
+            let latencies_s = sources.clone().map(|(_, peer)| peer.speed.get_latency_s(byte_count));
+            let latency_s = latencies_s.reduce(f64::min)?.max(MIN_HEDGE_LATENCY_S);
+            let are_slow = claims.iter().all(|claim| {
+                let remaining_s = claim.estimate_remaining_s(now);
+                remaining_s >= HEDGED_LATENCY_COUNT * latency_s
+                    && claim.estimate_duration_s() - remaining_s >= latency_s
             });
             let sources = Vec::from_iter(sources.map(|(source, _)| source));
-            Some((Need::new(Requester::Bodies, self.priority, request, claim.byte_count), sources))
+            are_slow.then(|| (Need::new(Requester::Bodies, self.priority, request, byte_count), sources))
         };
         for (need, sources) in Vec::from_iter(iter_indices(lacking_pieces).filter_map(find_hedge)) {
             self.fetcher.get_engine(self.node, self.actions).fetch_part(need, &sources, |_, _| {});

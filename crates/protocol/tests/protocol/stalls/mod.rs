@@ -4,6 +4,7 @@ mod bodies;
 mod endgame;
 mod harness;
 mod headers;
+mod late_pieces;
 mod needs;
 mod pool;
 mod reads;
