@@ -1,6 +1,7 @@
 """Nodes that can start no further thread store, serve, join and write their output, and then exit with code 0.
 
-An idle time lets the pools of blocking threads shrink first. Requires root. With CISTERN_CONTROL=1 there is no limit.
+An idle time lets the pools of blocking threads shrink first. Requires root, and no concurrent run, which would share
+the limit. With CISTERN_CONTROL=1 there is no limit.
 """
 
 import os
@@ -39,7 +40,8 @@ def check_thread_limit() -> Verdict:
     source = LimitedNode(chain.genesis_path).start_process().require_status()
     time.sleep(IDLE_TIME_S)
     status_code = source.send_request("POST", "/v1/blocks", expected_bytes).status_code
-    output_path = Path("output.blocks")
+    # The joiner verifies this prefix with a parallel iterator.
+    output_path = chain.write_records(Path("output.blocks"), range(100))
     is_complete, exit_codes = True, []
     joiner = LimitedNode(chain.genesis_path, [source.listen_address])
     joiner.user_id += 1
