@@ -6,4 +6,5 @@
 - **Cause:** `find_body` read one header to verify each body, and the store expands a header's whole segment.
 - **Fix:** `archive/header_cache.rs` keeps the last eight segments. The store's own cache has one, for which concurrent readers would compete.
 - **Test:** `interleaved_readers_read_each_segment_once` in that file, and the script.
+- **Result:** a rebuild of 7,440 blocks takes the server 1.05 CPU s, against 10.6 before and 0.39 with raw bodies. Each body still opens its file.
 - **Cost:** up to 2 MiB of compact headers, and one further segment.
