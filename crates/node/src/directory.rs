@@ -68,7 +68,7 @@ fn open_store<E: From<StoreError> + From<ForkError>>(
         return Err(StoreError::Io { operation: "create", path: path.to_owned(), error }.into());
     }
     let store = Store::open_with(path, genesis, StoreOptions { slice_id, ..Default::default() })?;
-    fork::prepare_directory::<E>(&store)?;
+    fork::prepare_directory::<E>(&*genesis.ledger, &store)?;
     if let Err(error) = store.remove_replaced_epochs() {
         tracing::warn!("cannot remove the slices of another branch: {error}");
     }

@@ -138,6 +138,11 @@ pub enum RecordFault {
     #[error("it is block {found_id}, but the certified chain has block {expected_id}")]
     Mismatch { found_id: BlockId, expected_id: BlockId },
     #[error(
+        "it or a later record has block {found_id}, but by the pin or the stored headers the certified chain has block \
+         {expected}; either the pin is wrong, or the inputs are of another branch"
+    )]
+    OtherBranch { found_id: BlockId, expected: BlockPin },
+    #[error(
         "it must link to the known block at height {anchor_height}, and the inputs end before that pinned or previously \
          stored block; import them in one command with the later blocks"
     )]

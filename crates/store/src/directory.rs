@@ -41,6 +41,9 @@ pub(crate) struct Directory {
     lengths: Mutex<[FileLengths; FileKind::ALL.len()]>,
     /// The subdirectories that the open could not sync, and that have not been synced since.
     unsynced_subdirectories: Mutex<BTreeSet<&'static str>>,
+    /// The open files that a rename has replaced, by subdirectory and path, until that rename is durable. With
+    /// `data=writeback`, ext4 can discard the blocks of a closed one before it commits the rename.
+    replaced_files: Mutex<BTreeMap<&'static str, BTreeMap<PathBuf, Box<dyn FileHandle>>>>,
     /// The payload of `format`, while a full disk postpones the migration. No other file is created before it.
     pub pending_format: Mutex<Option<Vec<u8>>>,
 }
@@ -71,6 +74,7 @@ impl Directory {
             network_tag,
             lengths: Mutex::default(),
             unsynced_subdirectories: Mutex::default(),
+            replaced_files: Mutex::default(),
             pending_format: Mutex::default(),
         })
     }
@@ -277,7 +281,14 @@ impl Directory {
     }
 
     pub fn sync_subdirectory(&self, kind: FileKind) -> Result<()> {
+        let mut replaced_files =
+            self.replaced_files.lock().remove(kind.get_subdirectory()).unwrap_or_default();
         self.sync_path(&self.root.join(kind.get_subdirectory())).inspect_err(|_| {
+            self.replaced_files
+                .lock()
+                .entry(kind.get_subdirectory())
+                .or_default()
+                .append(&mut replaced_files);
             // A copy of the superblock is overwritten later, which does not make its name durable.
             self.unsynced_subdirectories.lock().extend((kind == FileKind::Superblock).then_some(""));
         })?;
@@ -443,7 +454,16 @@ impl StagedFile<'_> {
     pub fn commit(mut self) -> Result<()> {
         let source = self.path.as_ref().expect("only a commit clears the path");
         let target = self.directory.get_path(self.id);
+        let is_replacement = self.directory.is_durable() && self.directory.get_file_length(self.id).is_some();
+        let replaced_file =
+            is_replacement.then(|| self.directory.file_system.open_file(&target, OpenMode::Read));
         self.directory.file_system.rename_file(source, &target).map_err(map_io_error("replace", &target))?;
+        // A file that cannot be opened is damaged, and must still be replaced.
+        if let Some(Ok(handle)) = replaced_file {
+            let mut replaced_files = self.directory.replaced_files.lock();
+            let files = replaced_files.entry(self.id.kind.get_subdirectory()).or_default();
+            files.entry(target).or_insert(handle);
+        }
         self.directory.record_length(self.id, Some(self.length));
         self.directory.faults.remove_file(self.id);
         self.path = None;
@@ -466,6 +486,27 @@ mod tests {
 
     use super::*;
     use crate::file_system::OsFileSystem;
+
+    #[test]
+    fn replaced_file_stays_open_until_its_directory_is_synced() {
+        let root = tempfile::tempdir().unwrap();
+        let directory =
+            Directory::open(Arc::new(OsFileSystem::default()), root.path(), AccessMode::Durable, 0).unwrap();
+        let count_open_files = || {
+            let paths = std::fs::read_dir("/proc/self/fd")
+                .unwrap()
+                .flatten()
+                .flat_map(|entry| entry.path().read_link());
+            paths.filter(|path| *path == root.path().join("format (deleted)")).count()
+        };
+        let id = FileKind::Format.into();
+        for expected_count in [0, 1, 1] {
+            directory.stage_file(&id, &[&[1]]).and_then(StagedFile::commit).unwrap();
+            assert_eq!(count_open_files(), expected_count);
+        }
+        directory.sync_subdirectory(id.kind).unwrap();
+        assert_eq!(count_open_files(), 0);
+    }
 
     #[test]
     fn record_beyond_the_allocation_bound_is_read_whole() {

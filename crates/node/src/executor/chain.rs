@@ -144,7 +144,7 @@ fn check_no_fork(context: &Context, batch: &HeaderBatch) -> Result<(), BlockErro
         Branch::New if allows_handovers(ledger) && batch.first_height <= store.get_next_height() => {
             let is_retired = fork.certifiers == Certifiers::Retired;
             if is_retired {
-                fork.record_retired_evidence(store);
+                fork.record_retired_evidence(store, batch);
             }
             BlockError::UncertifiedFork {
                 reason: describe_difference(batch),

@@ -5,6 +5,7 @@
 //! fork-evidence                text, for the validators
 //! fork-evidence.<unix ms>      the evidence of a halt that has ended
 //! fork-evidence.retired        text; the first fork of validators past their trusting period, which halts nothing
+//! blobs/retired-fork           its headers, which each start judges again
 //! ```
 //!
 //! Crash behavior: the superblock records the halt, and so does the name `fork-evidence`. The reserve is renamed before it
@@ -14,7 +15,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use cistern_ledger::{BlockPin, ChainError};
+use cistern_ledger::{BlockPin, ChainError, HeaderBatch, Ledger};
 use cistern_store::file_system::inherit_owner;
 use cistern_store::{FORK_EVIDENCE_FILE_NAME, Store, StoreError};
 use rustix::fs::{Mode, OFlags};
@@ -24,6 +25,8 @@ use crate::clock::read_clocks;
 
 const RESERVE_FILE_NAME: &str = "fork-evidence.reserve";
 const RETIRED_FILE_NAME: &str = "fork-evidence.retired";
+/// A postcard [`HeaderBatch`].
+const RETIRED_BLOB: &str = "retired-fork";
 /// Enough for two certificates of 150 validators.
 const RESERVE_BYTES: usize = 32 << 10;
 
@@ -72,7 +75,7 @@ impl Fork {
     }
 
     /// Reports a fork of validators past their trusting period. Leaked keys can sign any number, so only one is stored.
-    pub(crate) fn record_retired_evidence(&self, store: &Store) {
+    pub(crate) fn record_retired_evidence(&self, store: &Store, batch: &HeaderBatch) {
         let (conflict, path) = (&self.conflict, store.get_directory_path().join(RETIRED_FILE_NAME));
         tracing::error!(
             "{conflict}; the trusting period of their validators has ended, so the node does not halt: either they \
@@ -84,7 +87,20 @@ impl Fork {
         {
             tracing::error!("cannot write {}: {error}; fork evidence:\n{}", path.display(), self.evidence);
         }
+        if !matches!(store.read_blob(RETIRED_BLOB), Ok(Some(_)))
+            && let Err(error) =
+                store.write_blob(RETIRED_BLOB, &postcard::to_vec(batch).expect("a batch always serializes"))
+        {
+            tracing::error!("cannot store the headers of the fork: {error}");
+        }
     }
+}
+
+/// Returns the stored fork of retired validators if it must now halt the node. A fast clock may have ended their period.
+fn find_misjudged_fork(ledger: &dyn Ledger, store: &Store) -> Option<Fork> {
+    let batch = postcard::from_bytes(&store.read_blob(RETIRED_BLOB).ok()??).ok()?;
+    let fork = Fork::find(ledger, store, &batch).ok()??;
+    (fork.must_halt() && fork.find_contradicted_pin(ledger, store).is_none()).then_some(fork)
 }
 
 /// Fails if the directory of `store` is halted, or contradicts a pin.
@@ -102,8 +118,14 @@ fn has_evidence(path: &Path) -> Result<bool, StoreError> {
 }
 
 /// Like [`check_directory`], and reserves the disk space that a later halt needs.
-pub(crate) fn prepare_directory<E: From<ForkError> + From<StoreError>>(store: &Store) -> Result<(), E> {
+pub(crate) fn prepare_directory<E: From<ForkError> + From<StoreError>>(
+    ledger: &dyn Ledger,
+    store: &Store,
+) -> Result<(), E> {
     check_directory::<E>(store)?;
+    if let Some(fork) = find_misjudged_fork(ledger, store) {
+        return Err(fork.record_evidence(store).into());
+    }
     let path = store.get_directory_path().join(RESERVE_FILE_NAME);
     // A node must still start and serve on a disk that is already full.
     if !path.metadata().is_ok_and(|metadata| metadata.len() == RESERVE_BYTES as u64)

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use cistern_ledger::{CHECKPOINT_INTERVAL, ChainError, HeaderBatch, Ledger, RecordPrefix, verify_batch};
+use cistern_ledger::{
+    BlockPin, CHECKPOINT_INTERVAL, ChainError, HeaderBatch, Ledger, RecordPrefix, verify_batch,
+};
 use cistern_store::{Store, StoreError};
 
 use super::input::RecordLocation;
@@ -27,8 +29,10 @@ pub(super) fn describe_fork(fork: Fork, first_height: u64, location: &RecordLoca
     let cause = match (fork.branch, &fork.conflict) {
         _ if fork.must_halt() => return ImportError::Fork(fork.into()),
         (Branch::Excluded(pin) | Branch::Undecided(pin), _) => RecordFault::Unpinned { pin },
-        (_, &ChainError::Conflict { held_id, received_id, .. }) if fork.certifiers == Certifiers::Unknown => {
-            RecordFault::Mismatch { found_id: received_id, expected_id: held_id }
+        (_, &ChainError::Conflict { height, held_id, received_id })
+            if fork.certifiers == Certifiers::Unknown =>
+        {
+            RecordFault::OtherBranch { found_id: received_id, expected: BlockPin { height, id: held_id } }
         }
         _ => fork.conflict.into(),
     };

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 
 use cistern_ledger::{ChainParameters, Declarations, HeaderBatch, reference, rotating};
 use cistern_node::SubmitError;
-use cistern_node::internal::{clear_halt, create_channel_sink};
+use cistern_node::internal::{ImportConfig, ImportError, clear_halt, create_channel_sink, import_blocks};
 use cistern_protocol::{BlockOrigin, JobError, Request, StreamId};
 use cistern_store::Store;
 
@@ -29,7 +29,7 @@ fn generate_timed_chain(
     trusting_period_s: Option<u64>,
 ) -> Chain {
     let declarations = Declarations { trusting_period_s, ..Default::default() };
-    let parameters = ChainParameters { declarations, ..Default::default() };
+    let parameters = ChainParameters { max_block_bytes: 64_000, declarations, ..Default::default() };
     let mut builder =
         rotating::ChainBuilder::new(&parameters, NonZeroU64::new(term_block_count).unwrap()).unwrap();
     let genesis = builder.get_genesis().clone();
@@ -166,6 +166,28 @@ fn retired_validators_halt_a_node_only_during_their_trusting_period() {
             (is_halted, !is_halted),
             "handover_age_s {handover_age_s}, trusting_period_s {trusting_period_s:?}"
         );
+    }
+}
+
+/// A longer period at the second start has the effect of an earlier clock.
+#[test]
+fn fork_of_retired_validators_halts_a_later_start_within_their_trusting_period() {
+    let start_ms = (std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() - 10_000 - 1500) * 1000;
+    let generate_branch = |height, period_s| generate_timed_chain(height, 300, start_ms, Some(period_s));
+    let mut harness = Harness::with_headers(&generate_branch(u64::MAX, 9000));
+    harness.append_headers(0, generate_branch(50, 9000).encode_headers(0..700)).unwrap_err();
+    harness.store.sync().unwrap();
+    let directory = harness.into_directory();
+    for (period_s, is_halted) in [(9000, false), (11_000, true), (9000, true)] {
+        let config = ImportConfig {
+            genesis: generate_branch(u64::MAX, period_s).genesis,
+            data_directory: directory.path().into(),
+            slice_id: None,
+            inputs: Vec::new(),
+            memory_limit_bytes: 0,
+        };
+        let result = import_blocks(config, |_| {});
+        assert_eq!(matches!(result, Err(ImportError::Halted(_))), is_halted, "{period_s}: {result:?}");
     }
 }
 

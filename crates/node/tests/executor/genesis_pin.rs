@@ -107,6 +107,36 @@ fn ledger_that_obeys_next_height_stores_only_the_pinned_chain() {
 }
 
 #[test]
+fn blocks_below_a_linked_pin_are_served_after_a_restart_while_the_tip_is_unchanged() {
+    let [chain, fork] = generate_branches();
+    let reopen_directory =
+        |harness: Harness, genesis| Harness::open(harness.into_directory(), genesis, u64::MAX);
+    let mut harness = Harness::new(&chain.genesis);
+    offer_headers(&mut harness, &chain, 257..BLOCK_COUNT).unwrap();
+    assert_eq!(harness.submit_blocks(chain.encode_stream(0..257)), Ok(257));
+    let mut harness = reopen_directory(harness, &chain.genesis);
+    assert!(harness.serve_request(Request::Bodies { heights: 0..10 }).is_ok());
+
+    // The record gives no header a link to the pin.
+    let late_fork = generate_chain(260, None);
+    harness.submit_blocks(late_fork.encode_stream(257..300)).unwrap_err();
+    harness.submit_blocks(fork.encode_stream(257..300)).unwrap_err();
+    assert_eq!(harness.store.get_next_height(), 257);
+    let mut harness = reopen_directory(harness, &late_fork.genesis);
+    assert_eq!(harness.submit_blocks(late_fork.encode_stream(257..300)), Ok(300));
+    let mut harness = reopen_directory(harness, &chain.genesis);
+    assert_eq!(harness.serve_request(Request::Bodies { heights: 0..10 }), Err(Refusal::Unavailable));
+}
+
+#[test]
+fn import_names_a_wrong_pin_that_follows_a_handover() {
+    let pin = BlockPin { height: PIN_HEIGHT, id: generate_chain(0, None).records[0].header.id };
+    let result = import_range(&TempDir::new().unwrap(), &generate_chain(u64::MAX, Some(pin)), 0..BLOCK_COUNT);
+    let message = result.unwrap_err().to_string();
+    assert!(message.contains(&format!("block {pin}; either the pin is wrong")), "{message}");
+}
+
+#[test]
 fn import_stores_nothing_until_its_inputs_reach_the_pin() {
     let ([chain, fork], directory) = (generate_branches(), TempDir::new().unwrap());
     let read_report =

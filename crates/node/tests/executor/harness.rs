@@ -158,6 +158,11 @@ impl Harness {
         harness
     }
 
+    /// Closes the store.
+    pub fn into_directory(mut self) -> TempDir {
+        std::mem::replace(&mut self.directory, TempDir::new().unwrap())
+    }
+
     /// Replaces the executor by a new one on the same store, and returns the fatal errors of the old one.
     pub fn restart_executor(&mut self, genesis: &Genesis) -> Vec<String> {
         self.restart_executor_with(genesis, None)

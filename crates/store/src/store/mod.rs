@@ -299,6 +299,7 @@ impl Store {
         if let Err(error) = store.adopt_fork_evidence().and(store.link_detached_segments()) {
             tracing::warn!("{error}");
         }
+        store.load_pin_ancestor()?;
         store.link_stored_pins();
         store.record_linked_pins();
         Ok(store)
@@ -333,6 +334,7 @@ impl Store {
             superblock.advance_tip(&cursor);
         })?;
         self.record_linked_pins();
+        self.record_pin_ancestor()?;
         self.headers.certificates.save_summaries()
     }
 

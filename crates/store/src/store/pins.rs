@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! blobs/linked-pins   the pins that the chain through the durable tip was found to contain
+//! blobs/pin-ancestor  a durable tip, and the pins above it that were found to descend from it
 //! ```
 //!
 //! A pin whose header is damaged or lost cannot be checked again, so only that blob keeps the node in service.
@@ -13,6 +14,7 @@ use crate::error::{Result, StoreError, catch_damage};
 use crate::format;
 
 const LINKED_PINS_BLOB: &str = "linked-pins";
+const PIN_ANCESTOR_BLOB: &str = "pin-ancestor";
 
 impl Store {
     /// Returns the newest block whose header was ever synced.
@@ -101,6 +103,36 @@ impl Store {
         let mut hash_links = self.hash_links.lock();
         (hash_links.linked_pins, hash_links.recorded_pins) = (pins.clone(), pins);
         Ok(())
+    }
+
+    fn get_tip(&self) -> Option<BlockPin> {
+        let cursor = self.get_cursor();
+        cursor.next_height.checked_sub(1).map(|height| BlockPin { height, id: cursor.parent_id })
+    }
+
+    /// Links the pins that an earlier process found to descend from the present tip.
+    pub(super) fn load_pin_ancestor(&self) -> Result<()> {
+        let (ancestor, pins): (Option<BlockPin>, Vec<BlockPin>) =
+            read_blob_value(&self.directory, PIN_ANCESTOR_BLOB)?;
+        if ancestor == self.get_tip() && ancestor == self.get_durable_tip() {
+            self.mark_pins_linked(pins);
+        }
+        Ok(())
+    }
+
+    /// Records the linked pins above the durable tip, so that a restart does not withhold the blocks below them.
+    pub(super) fn record_pin_ancestor(&self) -> Result<()> {
+        let (ancestor, unlinked_pins) = (self.get_durable_tip(), self.list_unlinked_pins());
+        let is_descendant = |pin: &BlockPin| !unlinked_pins.contains(pin) && !self.is_below_durable_end(pin);
+        let pins = Vec::from_iter(self.iter_pins().filter(is_descendant));
+        let value = format::encode_value(&(ancestor, &pins));
+        if pins.is_empty()
+            || catch_damage(self.read_blob(PIN_ANCESTOR_BLOB))?
+                .is_ok_and(|stored| stored.as_ref() == Some(&value))
+        {
+            return Ok(());
+        }
+        self.write_blob(PIN_ANCESTOR_BLOB, &value)
     }
 
     /// Only the durable tip keeps the directory on the branch of a recorded pin.
