@@ -63,6 +63,8 @@ const LOADED_CONFIRMATION_INTERVAL: Duration = Duration::from_secs(2);
 
 const IDLE_ROTATION_INTERVAL: Duration = Duration::from_secs(60);
 const SHORT_ROTATION_INTERVAL: Duration = Duration::from_secs(1);
+/// A node that needs more peers than its limit allows dials last the addresses that it has tried within this time.
+const VISIT_ROUND_TIME: Duration = Duration::from_secs(20);
 
 #[derive(Debug)]
 pub(super) struct Dialer {
@@ -332,6 +334,15 @@ impl Peering {
             }
             let population = self.measure_population(now, &candidates);
             let mut addresses = rank_candidates(&candidates, usage, &mut self.random);
+            if self.demand.is_short && self.demand.outbound_count > self.get_target_count() {
+                // The limit on connections makes the node visit addresses in turn. Those that failed in an outage of its
+                // link would else rank behind the few that it has reached since.
+                addresses.sort_by_cached_key(|&address| {
+                    self.book
+                        .get(address)
+                        .is_some_and(|entry| entry.was_tried_since(now.saturating_sub(VISIT_ROUND_TIME)))
+                });
+            }
             if self.demand.seeks_full_node {
                 addresses.sort_by_cached_key(|&address| {
                     self.book.get(address).is_some_and(|entry| entry.has_storage_role)

@@ -141,6 +141,12 @@ impl Entry {
         self.ban_count > 0 && now >= self.banned_at + BAN_COUNT_LIFETIME
     }
 
+    /// Whether a connection was active, or a dial has failed, after `time`.
+    pub(super) fn was_tried_since(&self, time: Duration) -> bool {
+        self.reached_at.is_some_and(|reached_at| reached_at > time)
+            || self.failure_count > 0 && self.failed_at > time
+    }
+
     pub(super) fn defer_dial(&mut self, until: Duration) {
         self.deferred_until = self.deferred_until.max(until);
     }

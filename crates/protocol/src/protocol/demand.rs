@@ -215,12 +215,14 @@ impl PeerDemand {
         }
         // A peer is dropped only to make room, so one that may still help is never lost for nothing.
         // While the current peers suffice, one that was tried before is no better than they are.
-        let has_substitute = seeks_full_node
-            || if is_short {
-                peering.has_undialed_addresses(node.now)
-            } else {
-                peering.has_untried_address()
-            };
+        let has_substitute = match need {
+            _ if !is_short => peering.has_untried_address(),
+            // A holder that was dropped may continue the peel now, and a dial may have failed for a local cause.
+            PeerNeed::Rebuilding { .. } | PeerNeed::Checking { .. } => {
+                peering.iter_unconnected_records().next().is_some()
+            }
+            _ => seeks_full_node || peering.has_undialed_addresses(node.now),
+        };
         let connected_count = peering.get_outbound_count();
         // Many untried addresses cannot be dialed, so a peer that is only slow stays until all connections are in use.
         let min_percent = if is_short { 90 } else { 98 };

@@ -111,3 +111,21 @@ fn shard_of_a_witness_still_counts_after_a_second_visit() {
     assert!(network.dial_count > 200, "{}", network.dial_count);
     assert_eq!(network.run_for(10).bundle_retentions, [BundleRetention::Shard]);
 }
+
+#[test]
+fn stalled_rebuild_visits_every_holder_again_after_its_link_was_down() {
+    const HOLDER_COUNT: u8 = 150;
+    let mut network = Network::with_config(1, Inventory::default(), |config| {
+        (config.coding.symbol_count, config.coding.min_saved_slices) = (1024, 200);
+        config.peering.limit_connections(MIN_CONNECTION_LIMIT);
+    });
+    (network.answers_pings, network.dial_failure) = (true, Some(DialFailure::Rejected));
+    network.add_holders(0..1, Busy).run_for(3);
+    add_listeners(network.add_holders(0..1, Busy), 1..HOLDER_COUNT, WithholdsEpoch(0)).run_for(10);
+    let listeners = std::mem::take(&mut network.listeners);
+    network.events.extend(network.behaviors.keys().map(|&connection| Event::Disconnected(connection)));
+    network.run_for(60).listeners = listeners;
+    network.dialed_listeners.clear();
+    let visited_count = network.run_for(45).dialed_listeners.len();
+    assert!(visited_count >= 140, "{visited_count}");
+}

@@ -101,6 +101,8 @@ pub struct Network {
     pub storage_listeners: BTreeSet<u8>,
     /// The index of the one that also offers all epochs raw.
     pub raw_listener: Option<u8>,
+    /// The indices of those that have accepted a dial.
+    pub dialed_listeners: BTreeSet<u8>,
     /// The dials that those have accepted, the connections of them that are open, and the most at any time.
     pub dial_count: u32,
     pub socket_count: usize,
@@ -183,6 +185,7 @@ impl Network {
             full_listeners: BTreeSet::new(),
             storage_listeners: BTreeSet::new(),
             raw_listener: None,
+            dialed_listeners: BTreeSet::new(),
             dial_count: 0,
             socket_count: 0,
             max_socket_count: 0,
@@ -350,6 +353,7 @@ impl Network {
                             // It takes the place of the announcement.
                             *self.events.last_mut().unwrap() = Event::Received { connection, message };
                         }
+                        self.dialed_listeners.insert(index);
                         if self.storage_listeners.contains(&index) {
                             let first_index = self.events.len() - 3;
                             let capabilities = TEMPORARY_PEERS_CAPABILITY | STORAGE_ROLE_FLAG;
