@@ -72,6 +72,8 @@ pub(super) struct Context {
     pub(super) archive: Option<ArchiveServer>,
     pub(super) submitted_headers: StagedHeaders,
     pub(super) detached_chain: Mutex<DetachedChain>,
+    /// Held by a submission and by a prune. A submission removes the saved marks of its epochs, and skips the bodies that are raw.
+    pub(super) prune_lock: Mutex<()>,
     pub(super) pieces: PieceCache,
     pub(super) read_buffer: ReadBuffer,
     /// Whether a ledger has submitted blocks, of which this node may have the only copy.
@@ -123,6 +125,7 @@ impl Context {
             archive: options.archive.clone().map(ArchiveServer::new),
             submitted_headers: StagedHeaders::default(),
             detached_chain: Mutex::default(),
+            prune_lock: Mutex::default(),
             pieces: PieceCache::default(),
             read_buffer: ReadBuffer::default(),
             has_submissions: AtomicBool::default(),

@@ -146,7 +146,7 @@ impl Executor {
             }),
             Job::Prune(proof) => self.spawn_job(&self.slice_worker, move |context| Outcome::Pruned {
                 epoch: proof.get_epoch(),
-                result: context.finish_job(slices::prune_epoch(&context.store, proof)),
+                result: context.finish_job(slices::prune_epoch(context, proof)),
             }),
             Job::StoreDecodedBodies(epoch) => self.spawn_symbol_job(epoch, move |context, symbols| {
                 let result = symbols.and_then(|symbols| symbols.store_missing_bodies(context));

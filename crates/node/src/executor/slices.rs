@@ -2,7 +2,7 @@
 
 use cistern_code::{DropletId, SliceId, VerifiedDroplet};
 use cistern_protocol::{ConnectionId, Sample, SavedProof};
-use cistern_store::{Store, StoreError};
+use cistern_store::StoreError;
 
 use super::context::{Context, HostError};
 use super::decoding::DecodedSymbols;
@@ -20,8 +20,8 @@ pub(super) fn encode_raw_epoch(
 }
 
 /// Deletes an epoch's raw bodies. If it has all of them, the node has verified it, even if it copied its slice.
-pub(super) fn prune_epoch(store: &Store, proof: SavedProof) -> Result<(), StoreError> {
-    let epoch = proof.get_epoch();
+pub(super) fn prune_epoch(context: &Context, proof: SavedProof) -> Result<(), StoreError> {
+    let (store, epoch, _guard) = (&context.store, proof.get_epoch(), context.prune_lock.lock());
     // `Job::MarkSaved` may still be queued on another thread, and nothing proves a pruned epoch saved again.
     store.mark_epoch_for_pruning(epoch).and_then(|()| store.prune_epoch(epoch))
 }

@@ -13,7 +13,7 @@ use cistern_protocol::{
 use crate::chain::{BLOCK_COUNT, Chain};
 use crate::harness::{Harness, SOURCE};
 
-fn create_prune_job() -> Job {
+pub(crate) fn create_prune_job() -> Job {
     let coding = cistern_ledger::CodingParameters { min_saved_slices: 1, ..Default::default() };
     let rule = SavedRule { coding, max_holders_per_subnet: 1 };
     let holder = Holder { slice: 0, ip: [127, 0, 0, 1].into(), response: Response::Verified };

@@ -1,12 +1,14 @@
 //! What a submission stores, and where it tells the ledger to continue.
 
-use std::sync::Arc;
+use std::io::{self, Cursor, Read, Seek, SeekFrom};
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 
 use cistern_ledger::reference::ChainBuilder;
 use cistern_ledger::{ChainParameters, VerifiedBody};
 use cistern_node::SubmitError;
-use cistern_protocol::{BlockOrigin, Job};
+use cistern_protocol::{BlockOrigin, Job, Outcome};
 use cistern_store::Store;
 use rangemap::RangeSet;
 
@@ -129,4 +131,51 @@ fn body_that_is_stored_after_the_sync_is_not_acknowledged() {
     assert_eq!(harness.submit_blocks(chain.encode_stream(0..10)), Ok(10));
     assert_eq!(harness.store.get_raw_heights(), RangeSet::from_iter(Some(0..11)));
     assert_eq!(harness.submit_blocks(chain.encode_stream(0..10)), Ok(11));
+}
+
+/// A stream that calls a function at its first read beyond an offset.
+struct HookedStream<Hook>(Cursor<Vec<u8>>, Option<(u64, Hook)>);
+
+impl<Hook: FnOnce()> Read for HookedStream<Hook> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if let Some((_, hook)) = self
+            .1
+            .take_if(|(offset, _)| (*offset..self.0.get_ref().len() as u64).contains(&self.0.position()))
+        {
+            hook();
+        }
+        self.0.read(buffer)
+    }
+}
+
+impl<Hook> Seek for HookedStream<Hook> {
+    fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
+        self.0.seek(position)
+    }
+}
+
+#[test]
+fn prune_does_not_fail_a_submission_of_its_epoch() {
+    let chain = Chain::new();
+    let mut harness = Harness::with_blocks(&chain);
+    harness.store_slice(0, 3, BlockOrigin::Raw).unwrap();
+    let ((pause_sender, pause_receiver), (resume_sender, resume_receiver)) =
+        (mpsc::channel(), mpsc::channel());
+    let pause_submission = move || pause_sender.send(()).map(|()| resume_receiver.recv().unwrap()).unwrap();
+    // The first groups have been stored when the last ones are read.
+    let stream = chain.encode_stream(0..250);
+    let hook = (stream.len() as u64 * 9 / 10, pause_submission);
+    let (result_sender, result_receiver) = mpsc::channel();
+    let stream = HookedStream(Cursor::new(stream), Some(hook));
+    harness.executor.submit_blocks(stream, move |result| result_sender.send(result).unwrap());
+    pause_receiver.recv().unwrap();
+    harness.executor.run_job(crate::decoding::create_prune_job());
+    let deadline = Instant::now() + Duration::from_secs(2);
+    while harness.store.get_raw_heights().contains(&0) && Instant::now() < deadline {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    resume_sender.send(()).unwrap();
+    assert_eq!(result_receiver.recv().unwrap(), Ok(BLOCK_COUNT));
+    assert!(matches!(harness.wait_for_outcome(), Outcome::Pruned { epoch: 0, result: Ok(()) }));
+    assert!(harness.store.get_saved_epochs().contains(&0));
 }

@@ -95,6 +95,7 @@ pub(super) fn submit_blocks(context: &Context, mut source: impl Read + Seek) -> 
     if context.store.inspect_superblock(|superblock| superblock.is_leaving) {
         return Err(SubmitError::Leaving);
     }
+    let _guard = context.prune_lock.lock();
     context.has_submissions.store(true, Ordering::Relaxed);
     context.finish_job(context.store.check_directory())?;
     let mut intact_next_height = context.get_intact_next_height();
