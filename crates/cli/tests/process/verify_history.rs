@@ -128,6 +128,17 @@ fn archive_check_takes_a_range_continues_after_a_stall_and_resumes() {
         output.status.success() && !String::from_utf8_lossy(&output.stderr).contains("resuming"),
         "{output:?}"
     );
+
+    // The proofs from before a pin may count nodes of the branch that it abandons.
+    std::fs::write(workspace.get_path("check/unfinished-check"), &record).unwrap();
+    let genesis = String::from_utf8(workspace.read_file("genesis.toml")).unwrap();
+    workspace
+        .write_file("genesis.toml", format!("pin = '769:{}'\n{genesis}", workspace.chain.get_header(769).id));
+    let output = create_command(&resumable).current_dir(workspace.get_path("")).output().unwrap();
+    assert!(
+        output.status.success() && !String::from_utf8_lossy(&output.stderr).contains("resuming"),
+        "{output:?}"
+    );
 }
 
 #[test]

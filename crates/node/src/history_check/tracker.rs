@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use cistern_code::EpochSummary;
+use cistern_ledger::BlockPin;
 use cistern_store::Store;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
@@ -15,8 +16,9 @@ use crate::clock::read_clocks;
 
 /// A [`CheckRecord`] in postcard, in the directory of the headers.
 const RECORD_FILE_NAME: &str = "unfinished-check";
-/// The first byte of a record. Proofs of earlier versions counted forged copies, or one droplet for all epochs of an archive.
-const RECORD_VERSION: u8 = 3;
+/// The first byte of a record. Proofs of earlier versions counted forged copies, or one droplet for all epochs of an archive,
+/// or do not name their pin.
+const RECORD_VERSION: u8 = 4;
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 /// Older proofs say too little about today's holders, of which 5% leave each day.
 const MAX_RECORD_AGE_MS: u64 = 86_400_000;
@@ -26,13 +28,17 @@ const PROVEN_TIMEOUT_FACTOR: u32 = 3;
 const MAX_STALL_COUNT: u32 = 2;
 
 /// What a proof was checked against, by which rule and for which range. Only a check of the same kind resumes a record.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct CheckKind {
     version: u8,
     has_archive: bool,
     epochs: (u64, u64),
     min_saved_slices: u32,
     max_holders_per_subnet: u32,
+    /// It decides which branch's nodes are holders.
+    pin: Option<BlockPin>,
+    /// The keys and the threshold that attest manifests. An operator replaces a stolen key.
+    manifest_keys: Option<(Vec<[u8; 32]>, usize)>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -65,12 +71,16 @@ impl<'a> Tracker<'a> {
         has_archive: bool,
         report_progress: &'a mut dyn FnMut(CheckProgress),
     ) -> Self {
+        let declarations = config.node.genesis.get_declarations();
         let kind = CheckKind {
             version: RECORD_VERSION,
             has_archive,
             epochs: (config.epochs.start, config.epochs.end),
             min_saved_slices: config.node.genesis.coding.min_saved_slices,
             max_holders_per_subnet: config.node.max_holders_per_subnet,
+            pin: declarations.pin,
+            manifest_keys: (declarations.manifests.as_ref().filter(|_| !has_archive))
+                .map(|keys| (keys.iter_keys().collect(), keys.get_threshold())),
         };
         let (now_ms, directory) = (read_clocks(0).unix_ms, config.node.data_directory.clone());
         let record = (std::fs::read(directory.join(RECORD_FILE_NAME)).ok())
