@@ -69,7 +69,6 @@ for that proof, and runs only the audits that it needs.
 
 - An audit counts a slice that was copied under manifest keys after one true droplet. A stolen key can thus make it overestimate, and release the leaving
   node's slice [if that is a copy too](bugs/key_copies_release_slice.md).
-- An audit releases certificate shards on the holders' [announcements](bugs/drain_trusts_successor_claims.md).
 - A restart of a successor restarts its readback, since its disk may be older. So does a reconnect of a drawn one, or of one without an address record.
 
 - **No loss bound under 112 nodes.** If each of `n` nodes stores 1.5% of history, 60% of them store `0.009 n` of it, which is less than the history

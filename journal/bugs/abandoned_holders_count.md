@@ -10,6 +10,8 @@
 - **Rejected:** counting only peers whose tip has matched. On a live chain a peer is often one block ahead during its short visit, and the tour would lose it.
 - **A longer abandoned branch** still counted, since no header can judge a tip above the kept branch's. With a pin, `verify` now asks such a peer for its
   header at the pin, and passes its announcement on only then. That is one more round trip for each of those connections.
+- **Proofs of certificate shards and the audits of a drain** still counted peers with a higher tip beside a conflicting one. They now apply the filter of a challenge
+  (`holders_on_a_longer_branch_prove_no_bundle_beside_a_conflicting_peer`).
 - **What remains:** if the genesis file lacks the pin, nothing says which branch is abandoned, and a peer whose tip is above the checked headers counts.
 - **Cost:** a peer whose tip is not among the newest waits for one read of the store. With a pin, `verify --archive` downloads the later headers, and waits one `--timeout-s` on a halted chain.
 - **Tests:** `a_holder_whose_tip_differs_from_the_held_chain_does_not_count`, `holders_on_another_branch_do_not_save_the_common_epochs`,

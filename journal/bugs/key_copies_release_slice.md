@@ -19,11 +19,23 @@
   the droplets of the proofs. An importer or a full joiner among copiers downloads all history. A restart repeats it. A successor with the same slice id avoids it,
   and networks without manifest keys pay nothing.
 
-## Still open
+## A slice that is itself a copy
 
-A slice that is itself such a copy is still released on the other copies, although it may be true and they false. The same fix would make each node that joined by
-copying 1.2% of history download all of it to leave. Certificate shards are released on [announcements](drain_trusts_successor_claims.md), also of copied shards.
+It was still released on the other copies. A thief can sign a manifest with true hashes for some ids and false ones for the others, so the node's copy may be true
+beside forged ones.
 
-- **Tests:** `copies_under_manifest_keys_release_an_encoded_slice_only_after_a_proof`, `failed_proofs_make_a_leaving_node_store_only_one_epoch_raw` and
-  `holders_that_declare_copies_or_no_shards_do_not_end_the_audit_of_a_drain`. `copies_under_manifest_keys_release_no_copied_slice` is expected to fail.
-  In `checks/regressions/drains_end_among_copies.py`, with 122 nodes on two cores, the default drain of a copier took 15 s, and that of an importer, which rebuilt one epoch of 9 MB, 21 s.
+- **Fix:** the exemption is gone, and a copy is released as an encoded slice is. Only the unfinished copy of a joiner keeps it, since no verdict has counted that.
+  Certificate shards need [their own proof](drain_trusts_successor_claims.md#shards-on-announcements).
+- **Cost:** a node that joined by copying 1.2% of history downloads 1.3 times each epoch that only copies save, to leave by a default drain. For 14 TB that is 17 days at
+  100 Mbit/s, by calculation, so such a network must name a successor with the same slice id.
+
+  | Cheaper option, by argument | Why not |
+  | --- | --- |
+  | Compare the holders' manifests with the node's | One false manifest can have both true and false slices. |
+  | Rebuild a sample of the epochs | The thief needs only one epoch. |
+  | Count drawn holders of the same id that send the slice back | Ids are self-declared, and those few can all be within the 40%. |
+  | A random linear fingerprint of each droplet, which shows that the node's slice follows from the others | It is sound for one flipped bit, and costs 40 KB an epoch. But no release answers such a request, and with no hash to peel against, a third of false fingerprints need a decoder for errors that the code lacks. |
+
+- **Tests:** `copies_under_manifest_keys_release_an_encoded_slice_only_after_a_proof`, `copies_under_manifest_keys_release_no_copied_slice`,
+  `true_copies_release_a_copied_slice_after_a_proof`, `failed_proofs_make_a_leaving_node_store_only_one_epoch_raw` and
+  `holders_that_declare_copies_or_no_shards_do_not_end_the_audit_of_a_drain`; `checks/regressions/drains_end_among_copies.py`.

@@ -16,6 +16,9 @@
   | A random epoch for each holder | With 2 epochs it catches half of the liars, and would pass the script. With 32 it catches 3%, and each epoch is read again for each full buffer of droplets. |
   | A droplet for each epoch of which any holder has refused one | A few liars can then impose the first cost. |
 
-  No option stops a liar that serves every request until the deletion, so the loss bound counts all of these toward the 40%.
+  Nothing cheaper than the first option is complete. A holder that is never asked for a droplet of some epoch answers exactly like one that refuses those, so each pair of holder and epoch needs
+  a request; a liar can also stall before the last byte, so it needs the whole response. With 40,000 nodes of which 13% are dialable, 53 MB for each node and epoch are 4.9 Mbit/s on each
+  dialable uplink, more than the chain's 3.2, which would cost readiness. And it would prevent no loss: a liar that serves every request until the deletion passes any test, and can then withhold
+  the same droplets. So the loss bound counts all of these toward the 40%.
 - **Tests:** `holders_that_withhold_the_droplets_of_one_epoch_do_not_release_it_from_an_archive`. `checks/regressions/one_delivery_covers_withheld_epoch.py` is
   expected to fail for the other two verdicts; its `verify --archive` exits 3.

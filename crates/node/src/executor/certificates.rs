@@ -332,17 +332,25 @@ fn parse_items<Item: DeserializeOwned>(
 }
 
 /// Returns the pruned heights of `interval` for which `payload` has no shard of a bundle of which the store has one. The
-/// root of the own shard verifies the other.
+/// root of the own shard verifies the other. That must have the same index or one of `slice_indices`, since any other may
+/// repeat that of a third holder.
 pub(super) fn find_unmatched_heights(
     store: &Store,
+    slice_indices: Option<ShardIndices>,
     interval: u64,
     payload: &[u8],
 ) -> Result<HeightMask, StoreError> {
     let response = postcard::take_from_bytes::<ShardResponse>(payload).ok();
     let shards = response.map(|(response, _)| response.shards).unwrap_or_default();
-    let roots = Vec::from_iter(shards.iter().map(CertificateShard::compute_root));
     let record = store.read_interval(interval)?;
-    let matched_shards = record.shards.iter().filter(|shard| roots.contains(&shard.compute_root()));
+    let matched_shards = record.shards.iter().filter(|own_shard| {
+        let root = own_shard.compute_root();
+        shards.iter().any(|shard| {
+            (shard.get_index() == own_shard.get_index()
+                || slice_indices.is_some_and(|indices| indices.contains(shard)))
+                && shard.compute_root() == root
+        })
+    });
     Ok(matched_shards
         .fold(record.compute_summary().get_pruned_heights(), |heights, shard| heights - shard.heights))
 }
@@ -497,16 +505,31 @@ mod tests {
         let (_directory, _, store, certificate) = create_store();
         let bundle = CertificateBundle::encode([(5, certificate.clone())].into());
         store.prune_certificates(0, &bundle).unwrap();
-        let encode_shard = |bundle: &CertificateBundle| {
-            let shards = vec![bundle.create_shard(100)];
+        let own_index = store.read_interval(0).unwrap().shards[0].get_index() as u16;
+        let encode_shard = |bundle: &CertificateBundle, index| {
+            let shards = vec![bundle.create_shard(index)];
             encode_item(&ShardResponse { raw_heights: HeightMask::from_iter([5]), sample: None, shards })
         };
-        assert!(find_unmatched_heights(&store, 0, &encode_shard(&bundle)).unwrap().is_empty());
-        let mut damaged = encode_shard(&bundle);
+        let slice_index = own_index ^ 1;
+        let indices = ShardIndices::from_slice(&Default::default(), slice_index.into());
+        for index in [own_index, slice_index] {
+            assert!(
+                find_unmatched_heights(&store, indices, 0, &encode_shard(&bundle, index)).unwrap().is_empty()
+            );
+        }
+        let mut damaged = encode_shard(&bundle, own_index);
         *damaged.last_mut().unwrap() ^= 1;
         let other_bundle = CertificateBundle::encode([(5, certificate.clone()), (6, certificate)].into());
-        for payload in [damaged, encode_shard(&other_bundle), Vec::new()] {
-            assert_eq!(find_unmatched_heights(&store, 0, &payload).unwrap(), HeightMask::from_iter([5]));
+        for payload in [
+            damaged,
+            encode_shard(&other_bundle, own_index),
+            encode_shard(&bundle, own_index ^ 2),
+            Vec::new(),
+        ] {
+            assert_eq!(
+                find_unmatched_heights(&store, indices, 0, &payload).unwrap(),
+                HeightMask::from_iter([5])
+            );
         }
     }
 

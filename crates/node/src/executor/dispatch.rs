@@ -249,7 +249,11 @@ impl Executor {
     fn open_decoder(&self, epoch: u64, slice: Option<SliceId>, is_on_disk: bool) {
         self.spawn_decoder_job(epoch, move |context, decoders| {
             let result = EpochDecoder::open(context, epoch, slice, is_on_disk).and_then(|mut decoder| {
-                decoder.add_raw_symbols(context, epoch, &mut Vec::new())?;
+                match decoder.add_raw_symbols(context, epoch, &mut Vec::new()) {
+                    // Droplets replace a body that was pruned meanwhile.
+                    Ok(()) | Err(HostError::MissingBody { .. }) => {}
+                    Err(error) => return Err(error),
+                }
                 Ok(decoders.entry(epoch).insert_entry(decoder).get().describe_state())
             });
             Outcome::DecoderOpened { epoch, result: context.finish_job(result) }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use cistern_code::certificates::{HeightMask, get_interval};
+use cistern_code::certificates::{HeightMask, ShardIndices, get_interval};
 use cistern_code::{DropletId, hash_droplets};
 use cistern_ledger::{Certificate, VerifiedBody};
 use cistern_protocol::{
@@ -56,9 +56,13 @@ impl Executor {
                 DrainJob::CheckHash(request, payload, hash) => {
                     Ok(DrainResult::Checked(request, hash_droplets(&[payload]) == hash))
                 }
-                DrainJob::CheckShards(interval, payload) => (context
-                    .finish_job(certificates::find_unmatched_heights(&context.store, interval, &payload)))
-                .map(|heights| DrainResult::CheckedShards(interval, heights)),
+                DrainJob::CheckShards(interval, payload) => {
+                    let indices =
+                        ShardIndices::from_slice(&context.genesis.coding, context.store.get_slice_id());
+                    let heights =
+                        certificates::find_unmatched_heights(&context.store, indices, interval, &payload);
+                    context.finish_job(heights).map(|heights| DrainResult::CheckedShards(interval, heights))
+                }
                 DrainJob::Check(request, payload) => (context
                     .finish_job(check_response(context, &request, &payload)))
                 .map(|is_correct| DrainResult::Checked(request, is_correct)),

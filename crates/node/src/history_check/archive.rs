@@ -46,7 +46,7 @@ pub fn check_archive(
     // The archive may end below the pin. If it does not, it needs no header of the peers.
     let mut sync_error = None;
     if config.epochs.start > 0 || node.genesis.get_declarations().pin.is_some() {
-        match runtime.block_on(sync_headers(config, config.epochs.start, false)) {
+        match runtime.block_on(sync_headers(config, config.epochs.start)) {
             Err(error @ CheckError::MissingHeaders(_)) if config.epochs.start == 0 => {
                 sync_error = Some(error)
             }

@@ -23,11 +23,34 @@ use crate::hooks::NodeHooks;
 use crate::node::Node;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// The sync of manifests ends once none has arrived for this long. An epoch without one is audited.
+/// The sync of manifests ends once none has arrived for this long, and none is expected. An epoch without one is audited.
 const MANIFEST_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The hash of each sampled droplet by epoch, as far as a manifest has confirmed it.
 type DropletHashes = BTreeMap<(u64, DropletId), [u8; blake3::OUT_LEN]>;
+
+/// The progress of one sync of manifests.
+#[derive(Debug, Default)]
+struct ManifestSync {
+    manifest_count: u64,
+    progress_at: Duration,
+    /// Whether it has ended although further manifests were expected.
+    has_timed_out: bool,
+}
+
+impl ManifestSync {
+    /// Returns whether the sync ends. Expected manifests are awaited for `stall_timeout`, which bounds what a false claim costs.
+    fn review_status(&mut self, now: Duration, status: &Status, stall_timeout: Duration) -> bool {
+        if std::mem::replace(&mut self.manifest_count, status.manifest_epoch_count) != self.manifest_count {
+            self.progress_at = now;
+        }
+        let timeout =
+            if status.expects_manifests { stall_timeout.max(MANIFEST_TIMEOUT) } else { MANIFEST_TIMEOUT };
+        let is_stalled = now >= self.progress_at + timeout;
+        self.has_timed_out = is_stalled && status.expects_manifests;
+        is_stalled || self.manifest_count >= status.sealed_epoch_count
+    }
+}
 
 /// Checks the sealed epochs of the range, up to the network's tip.
 ///
@@ -37,36 +60,52 @@ pub fn check_network(
     mut report_progress: impl FnMut(CheckProgress),
 ) -> Result<CheckReport, CheckError> {
     let (node, runtime) = (NodeConfig { role: Role::Reader, ..config.node.clone() }, create_runtime()?);
-    runtime.block_on(sync_headers(config, config.epochs.end, true))?;
-    let store = Arc::new(open_reader_directory(&node.data_directory, &node.genesis)?);
+    let mut sync = runtime.block_on(sync_manifests(config))?;
     let mut tracker = Tracker::load(config, false, &mut report_progress);
+    loop {
+        runtime.block_on(challenge_epochs(config, &node, &mut tracker))?;
+        tracker.clear_stalls();
+        if tracker.find_unsaved_epoch(&tracker.get_epochs()).is_none() {
+            return tracker.finish();
+        }
+        // An outage may have ended the sync, and a manifest costs far less than an audit.
+        let previous_count = sync.manifest_count;
+        if sync.has_timed_out {
+            sync = runtime.block_on(sync_manifests(config))?;
+        }
+        if sync.manifest_count <= previous_count {
+            break;
+        }
+    }
+    runtime.block_on(run_reader(node, async |node| audit_epochs(node, &mut tracker).await))?;
+    tracker.finish()
+}
+
+/// Challenges the holders of the epochs that have a manifest and no proof.
+async fn challenge_epochs(
+    config: &CheckConfig,
+    node: &NodeConfig,
+    tracker: &mut Tracker<'_>,
+) -> Result<(), CheckError> {
+    let store = Arc::new(open_reader_directory(&node.data_directory, &node.genesis)?);
     tracker.extend_epochs(config.epochs.end, &store);
     let epochs = tracker.get_epochs();
-    runtime.block_on(async {
-        let mut challenger = Challenger::new(&node, &store)?;
-        let manifest_epochs = &store.get_manifest_epochs() | &store.get_key_manifest_epochs();
-        for run in RangeSet::overlapping(&manifest_epochs, &epochs) {
-            let end_epoch = run.end.min(epochs.end);
-            for start in (run.start.max(epochs.start)..end_epoch).step_by(BATCH_EPOCH_COUNT as usize) {
-                if !tracker.has_given_up() {
-                    let batch = start..end_epoch.min(start + BATCH_EPOCH_COUNT);
-                    let mut hashes = DropletHashes::new();
-                    let check = |epoch, layout, samples: &[Sample]| {
-                        check_samples(&store, &mut hashes, epoch, layout, samples)
-                    };
-                    challenger.prove_epochs(batch, &mut tracker, check).await?;
-                }
+    let mut challenger = Challenger::new(node, &store)?;
+    let manifest_epochs = &store.get_manifest_epochs() | &store.get_key_manifest_epochs();
+    for run in RangeSet::overlapping(&manifest_epochs, &epochs) {
+        let end_epoch = run.end.min(epochs.end);
+        for start in (run.start.max(epochs.start)..end_epoch).step_by(BATCH_EPOCH_COUNT as usize) {
+            if !tracker.has_given_up() {
+                let batch = start..end_epoch.min(start + BATCH_EPOCH_COUNT);
+                let mut hashes = DropletHashes::new();
+                let check = |epoch, layout, samples: &[Sample]| {
+                    check_samples(&store, &mut hashes, epoch, layout, samples)
+                };
+                challenger.prove_epochs(batch, tracker, check).await?;
             }
         }
-        Ok::<_, CheckError>(())
-    })?;
-    // The node that audits opens the same directory.
-    drop(store);
-    tracker.clear_stalls();
-    if tracker.find_unsaved_epoch(&epochs).is_some() {
-        runtime.block_on(run_reader(node, async |node| audit_epochs(node, &mut tracker).await))?;
     }
-    tracker.finish()
+    Ok(())
 }
 
 fn check_samples(
@@ -97,10 +136,10 @@ fn check_samples(
 }
 
 /// Runs a node until `task` ends, and then until it has released its directory.
-async fn run_reader(
+async fn run_reader<T>(
     config: NodeConfig,
-    task: impl AsyncFnOnce(&NodeHandle) -> Result<(), CheckError>,
-) -> Result<(), CheckError> {
+    task: impl AsyncFnOnce(&NodeHandle) -> Result<T, CheckError>,
+) -> Result<T, CheckError> {
     let node = Node::start(NodeConfig { role: Role::Reader, ..config }, NodeHooks::default()).await?;
     let handle = node.get_handle();
     let result = task(&handle).await;
@@ -109,33 +148,34 @@ async fn run_reader(
     result
 }
 
-/// Stores the headers of the epochs below `end_epoch`, or all up to a recent tip, and those through the pin. Also stores their manifests if `needs_manifests`.
-pub(super) async fn sync_headers(
-    config: &CheckConfig,
-    end_epoch: u64,
-    needs_manifests: bool,
-) -> Result<(), CheckError> {
-    let node = NodeConfig { is_dry_run: needs_manifests, ..config.node.clone() };
-    run_reader(node, async |node| {
-        wait_for_headers(node, end_epoch, config.stall_timeout).await?;
-        let (mut manifest_count, mut progress_at) = (0, Instant::now());
-        while needs_manifests && progress_at.elapsed() < MANIFEST_TIMEOUT {
-            let status = node.get_status().await?.protocol;
-            if status.manifest_epoch_count >= status.sealed_epoch_count {
-                break;
-            } else if std::mem::replace(&mut manifest_count, status.manifest_epoch_count) != manifest_count {
-                progress_at = Instant::now();
-            }
+/// Stores the headers of the epochs below `end_epoch`, or all up to a recent tip, and those through the pin.
+pub(super) async fn sync_headers(config: &CheckConfig, end_epoch: u64) -> Result<(), CheckError> {
+    run_reader(config.node.clone(), async |node| {
+        wait_for_headers(node, end_epoch, config.stall_timeout).await
+    })
+    .await
+}
+
+/// Stores the headers of the range, and their manifests.
+async fn sync_manifests(config: &CheckConfig) -> Result<ManifestSync, CheckError> {
+    run_reader(NodeConfig { is_dry_run: true, ..config.node.clone() }, async |node| {
+        wait_for_headers(node, config.epochs.end, config.stall_timeout).await?;
+        let (mut sync, started_at) = (ManifestSync::default(), Instant::now());
+        while !sync.review_status(
+            started_at.elapsed(),
+            &node.get_status().await?.protocol,
+            config.stall_timeout,
+        ) {
             sleep(POLL_INTERVAL).await;
         }
-        Ok(())
+        Ok(sync)
     })
     .await
 }
 
 /// Stores the headers that the peers have. A chain that has halted has no recent tip, which is no error.
 pub(super) async fn sync_all_headers(config: &CheckConfig) -> Result<(), CheckError> {
-    match sync_headers(config, u64::MAX, false).await {
+    match sync_headers(config, u64::MAX).await {
         Err(CheckError::MissingHeaders(_)) => Ok(()),
         result => result,
     }
@@ -206,5 +246,27 @@ fn describe_audit(epoch: u64, report: &CoverageReport) -> ChallengeProgress {
             .coverage_alarm
             .as_ref()
             .is_some_and(|alarm| alarm.contains(SUBNET_CAP_CAUSE)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn expected_manifests_are_awaited_until_the_stall_timeout() {
+        for (expects_manifests, expected_duration_s) in [(true, 20), (false, 3)] {
+            let status = Status {
+                manifest_epoch_count: 2,
+                sealed_epoch_count: 5,
+                expects_manifests,
+                ..Status::default()
+            };
+            let mut sync = ManifestSync::default();
+            let duration_s = (0..60).find(|&time_s| {
+                sync.review_status(Duration::from_secs(time_s), &status, Duration::from_secs(20))
+            });
+            assert_eq!((duration_s, sync.has_timed_out), (Some(expected_duration_s), expects_manifests));
+        }
     }
 }

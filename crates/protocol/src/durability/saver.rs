@@ -368,6 +368,14 @@ impl Saver {
         }
     }
 
+    /// Whether an archive, a decoder or the store has any body of `epoch`. A prune can outlast its proof, and then ends
+    /// during the next challenge.
+    fn has_bodies(&self, node: &NodeState, epoch: u64) -> bool {
+        self.archived_epochs.is_some()
+            || self.decoded_epochs.contains_key(&epoch)
+            || node.local.get_raw_epochs().contains(&epoch)
+    }
+
     fn end_job<T>(
         &mut self,
         node: &NodeState,
@@ -381,7 +389,10 @@ impl Saver {
             Ok(value) => Some((self.challenges.get_mut(&epoch)?, value)),
             Err(error) => {
                 // An epoch that was found saved meanwhile may have been pruned under the job.
-                if self.challenges.remove(&epoch).is_some() && node.get_proof(epoch).is_none() {
+                if self.challenges.remove(&epoch).is_some()
+                    && node.get_proof(epoch).is_none()
+                    && self.has_bodies(node, epoch)
+                {
                     self.poll_at = fetcher.record_local_error(node, error);
                 }
                 None
@@ -527,10 +538,12 @@ impl Saver {
         true
     }
 
-    /// Discards the challenges that have expired, or whose epoch has another proof.
+    /// Discards the challenges that have expired, or whose epoch has another proof or is pruned.
     fn end_challenges(&mut self, node: &mut NodeState, peering: &Peering, fetcher: &Fetcher) {
         let now = node.get_time();
-        self.challenges.retain(|&epoch, _| node.get_proof(epoch).is_none());
+        let mut challenges = std::mem::take(&mut self.challenges);
+        challenges.retain(|&epoch, _| node.get_proof(epoch).is_none() && self.has_bodies(node, epoch));
+        self.challenges = challenges;
         let is_expired = |epoch: &u64, challenge: &mut Challenge| {
             challenge.has_expired(now) && self.hashing_job.is_none() && !self.running_epochs.contains(epoch)
         };

@@ -128,7 +128,7 @@ pub(crate) struct Peer {
     pub(crate) has_expired_request: bool,
     /// Responses that wait for verification.
     unverified_count: u32,
-    verified_count: u32,
+    pub(crate) verified_count: u32,
     /// The responses in which it has supplied a few new headers.
     pub(crate) tip_response_count: u8,
     /// Recent false claims and overdue requests. They lower the peer's rank and never earn a ban.
@@ -215,6 +215,11 @@ impl Peer {
     /// Whether the peer's branch may differ from the local one, and its header has not decided that yet.
     pub(crate) fn is_comparing_branch(&self) -> bool {
         matches!(self.fork_check, ForkCheck::Comparing | ForkCheck::Due(_) | ForkCheck::Requested(_))
+    }
+
+    /// Whether this node has dialed the peer, and it announces slices that it keeps.
+    pub(crate) fn is_dialed_holder(&self) -> bool {
+        self.info.is_outbound && !self.is_temporary && !self.announcement.slice_epochs.is_empty()
     }
 
     pub(crate) fn is_conflicting(&self) -> bool {

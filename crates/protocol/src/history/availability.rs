@@ -199,16 +199,11 @@ pub(crate) fn has_potential_source(
     fetcher: &Fetcher,
     height: u64,
 ) -> bool {
-    let list_absent_slices = || {
-        let peers = peering.iter_reached_peers(node.now, node.local.find_epoch(height));
-        let holders = peers.filter(|peer| peer.is_confirmed).map(|peer| peer.record);
-        holders.chain(peering.iter_refusing_records(node.now)).map(|record| record.slice).collect()
-    };
     is_claimed(node, fetcher, height)
         || has_unknown_peer(peering, fetcher)
         || fetcher.requests.link_state.is_reconnecting(node.get_time())
         || match height < node.local.get_unsealed_heights().start {
-            true => is_claimed_with(node, fetcher, height, list_absent_slices()),
+            true => is_claimed_with(node, fetcher, height, list_absent_slices(node, peering, height)),
             false => may_lack_full_peer(peering, fetcher),
         }
 }
@@ -219,6 +214,19 @@ pub(crate) fn may_lack_full_peer(peering: &Peering, fetcher: &Fetcher) -> bool {
     let storage_count = outbound.clone().filter(|(_, peer)| peer.has_storage_role).count();
     let outbound_count = outbound.count();
     2 * storage_count > outbound_count && peering.count_known_addresses() > outbound_count
+}
+
+/// Whether holders that are not connected may complete the rebuild of `epoch`.
+pub(crate) fn has_absent_sources(node: &NodeState, peering: &Peering, fetcher: &Fetcher, epoch: u64) -> bool {
+    let height = node.local.get_heights(epoch).start;
+    let slices = list_absent_slices(node, peering, height);
+    !slices.is_empty() && is_claimed_with(node, fetcher, height, slices)
+}
+
+fn list_absent_slices(node: &NodeState, peering: &Peering, height: u64) -> FxHashSet<SliceId> {
+    let peers = peering.iter_reached_peers(node.now, node.local.find_epoch(height));
+    let holders = peers.filter(|peer| peer.is_confirmed).map(|peer| peer.record);
+    holders.chain(peering.iter_refusing_records(node.now)).map(|record| record.slice).collect()
 }
 
 /// Whether a peer is yet to be dialed, or to announce its holdings.

@@ -1,5 +1,6 @@
 //! What each peer last announced of its slices, and whether it is a node or a command that will exit.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
@@ -51,6 +52,13 @@ impl Peering {
     pub(crate) fn is_permanent(&self, key: PeerKey) -> bool {
         let holdings = self.connections.find_joined(key).and_then(|(_, connection)| connection.holdings);
         holdings.is_some_and(|holdings| !holdings.is_temporary)
+    }
+
+    /// Whether the last dial to `address` has reached a peer that is not known to be temporary.
+    pub(crate) fn has_reached_node(&self, now: Now, address: SocketAddr) -> bool {
+        self.book
+            .get(address)
+            .is_some_and(|entry| self.describe_reached_peer(now.monotonic, entry, 0).is_some())
     }
 
     /// The peers that are or may be holders of `epoch`, and that no announcement on a connection describes.

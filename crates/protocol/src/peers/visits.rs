@@ -1,6 +1,6 @@
 //! A tour of all known addresses, with a bounded number of short connections. See `journal/holder-visits.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use super::Peering;
 use super::connections::Connection;
 use super::selection::{find_candidates, rank_candidates};
 use crate::wire::event::Actions;
-use crate::wire::ids::ConnectionId;
+use crate::wire::ids::{ConnectionId, PeerKey};
 
 /// The visits in progress, other than slow ones.
 const VISIT_WINDOW_COUNT: usize = 32;
@@ -109,6 +109,12 @@ impl Peering {
         if !self.tour.is_active || self.tour.is_exhausted && self.tour.started_at < since {
             self.start_tour(now);
         }
+    }
+
+    /// Makes the owners of `keys` due for a further visit of the current tour.
+    pub(crate) fn repeat_visits(&mut self, keys: &BTreeSet<PeerKey>) {
+        let get_key = |address| Some(self.book.get(address)?.record.as_ref()?.key);
+        self.tour.visited.retain(|&address| get_key(address).is_none_or(|key| !keys.contains(&key)));
     }
 
     pub(crate) fn is_touring(&self) -> bool {

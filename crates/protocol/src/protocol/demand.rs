@@ -86,6 +86,12 @@ impl PeerNeed {
         matches!(self, Self::Rebuilding { .. } | Self::CatchingUp)
     }
 
+    /// The epoch of a rebuild that has fewer sockets than it could use.
+    pub(crate) fn find_limited_epoch(self, node: &NodeState) -> Option<u64> {
+        let Self::Rebuilding { epoch, is_from_window: false, .. } = self else { return None };
+        (node.config.peering.max_outbound_count < MIN_REBUILD_OUTBOUND_COUNT).then_some(epoch)
+    }
+
     fn is_following(self) -> bool {
         matches!(self, Self::Following | Self::Visiting | Self::Lagging | Self::Relaying)
     }

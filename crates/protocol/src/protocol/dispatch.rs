@@ -59,9 +59,18 @@ impl Protocol {
                 peering.handle_introduced_opened(now, connection, key, address, actions)
             }
             Event::DialFailed { address, kind, cause } => {
+                if peering.has_reached_node(now, address) {
+                    self.coverage.departures.record_loss(node, fetcher);
+                    self.coverage.departures.record_sample(now.monotonic);
+                }
                 peering.handle_dial_failed(now, address, kind, cause)
             }
-            Event::Disconnected(connection) => peering.handle_disconnected(now, connection),
+            Event::Disconnected(connection) => {
+                if fetcher.peers.get(connection).is_some_and(|peer| peer.is_dialed_holder()) {
+                    self.coverage.departures.record_loss(node, fetcher);
+                }
+                peering.handle_disconnected(now, connection)
+            }
             // These are frequent, and schedule a pass only if they concern another component.
             Event::Received {
                 connection,
@@ -135,6 +144,7 @@ impl Protocol {
                         + fetcher.blame.count_drops(node.get_time(), info.address.ip());
                     fetcher.peers.insert(node.get_time(), connection, info, address_lie_count);
                     if let Some(peer) = fetcher.peers.get_mut(connection) {
+                        fetcher.rotation.handle_joined(peer);
                         peer.is_temporary = peering.is_temporary(connection);
                         peer.has_pool_capability =
                             peering.has_capability(connection, crate::peers::POOLED_DROPLETS_CAPABILITY);
@@ -150,6 +160,12 @@ impl Protocol {
                         && self.peer_need.has_large_target()
                     {
                         drain.handle_left(node, peering, connection, peer);
+                    }
+                    if let Some(peer) = fetcher.peers.get(connection) {
+                        fetcher.rotation.handle_left(peer);
+                        if peer.is_dialed_holder() {
+                            self.coverage.departures.record_sample(node.get_time());
+                        }
                     }
                     let unanswered = fetcher.requests.take_all(&mut fetcher.peers, connection);
                     fetcher.peers.remove(connection);

@@ -14,6 +14,7 @@ impl Protocol {
         if !is_leaving {
             self.drain = None;
             self.coverage.repairer.set_check(None);
+            self.certificates.end_drain_proofs();
             self.node.proofs.end_drain_evidence();
         }
         self.limit_sync_heights();
@@ -36,6 +37,7 @@ impl Protocol {
             // An earlier sample may be from a holder that has begun to leave since.
             self.saver.restart_challenges(self.node.get_time(), &mut self.peering);
             self.coverage.interrupt_audit(&self.node, &self.peering, &mut self.fetcher, &mut self.actions);
+            self.certificates.end_drain_proofs();
             Drain::new(&mut self.node, &mut self.peering, successors, self.fetcher.rng.random())
         });
         drain.reset_audit_delay();
@@ -59,7 +61,11 @@ impl Protocol {
             coverage.request_audit(Some(epoch));
             self.schedule.request_review();
         }
+        node.proofs.record_proven_intervals(self.certificates.take_proven_intervals());
         drain.poll(node, peering, fetcher, actions);
+        if self.certificates.set_drained_intervals(drain.list_unproven_intervals(node)) {
+            self.schedule.request_review();
+        }
         if coverage.repairer.set_check(drain.find_repair_check()) {
             self.schedule.request_review();
         }

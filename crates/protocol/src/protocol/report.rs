@@ -8,7 +8,7 @@ use rangemap::RangeSet;
 use super::Protocol;
 use super::status::{HistoryVerification, Status};
 use crate::durability::SUBNET_CAP_CAUSE;
-use crate::history::manifests::describe_key_alarm;
+use crate::history::manifests::{describe_key_alarm, expects_manifests};
 use crate::state::forks;
 use crate::sync::headers::has_unmatched_longer_chain;
 use crate::sync::needs::list_unverified_epochs;
@@ -70,6 +70,7 @@ impl Protocol {
             local.certificates.first_missing_height.filter(|_| self.node.config.enforces_schedule());
         let saved_epoch_count = count_prefix(&inventory.saved_epochs)
             .min(self.coverage.find_first_epoch_at_risk(&self.node).unwrap_or(u64::MAX))
+            .min(self.coverage.departures.find_first_unclaimed_epoch(&self.node).unwrap_or(u64::MAX))
             .min(uncertified_height.map_or(u64::MAX, |height| local.find_epoch(height)));
         Status {
             ready: not_ready_reason.is_none(),
@@ -96,6 +97,7 @@ impl Protocol {
                 .intersection(&inventory.statements.list_indices_without_spare(Topic::Manifest))
                 .map(count_epochs)
                 .sum(),
+            expects_manifests: expects_manifests(&self.node, &self.fetcher),
             manifest_key_alarm: describe_key_alarm(inventory),
             role: self.node.config.role,
             acting_role: local.role,

@@ -56,6 +56,10 @@ pub struct Status {
     /// Those of them that the removal of one manifest key can void.
     #[serde(default)]
     pub unspared_manifest_count: u64,
+    /// Whether a manifest is missing that keys have signed or a peer claims, or no peer is connected that could claim it.
+    /// It is not part of the HTTP API.
+    #[serde(skip)]
+    pub expects_manifests: bool,
     /// Which manifest keys the node has disabled and why, or how many manifests a removed key has voided.
     #[serde(default)]
     pub manifest_key_alarm: Option<String>,

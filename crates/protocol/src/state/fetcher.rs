@@ -10,6 +10,7 @@ use super::config::Config;
 use super::forks;
 use super::node::NodeState;
 use super::repair_lists::RepairLists;
+use super::rotation::HolderRotation;
 use crate::fetch::{Engine, Peers, PendingRequest, Requester, Requests};
 use crate::peers::Peering;
 use crate::wire::event::{Action, Actions};
@@ -30,6 +31,7 @@ pub(crate) struct Fetcher {
     pub(crate) rng: Xoshiro256PlusPlus,
     /// The droplets that are with the executor and have no outcome yet.
     pub(crate) decoding_count: u64,
+    pub(crate) rotation: HolderRotation,
     pub(crate) last_local_error: Option<(Duration, LocalError)>,
 }
 
@@ -43,6 +45,7 @@ impl Fetcher {
             blame: Blame::default(),
             rng,
             decoding_count: 0,
+            rotation: HolderRotation::default(),
             last_local_error: None,
         }
     }

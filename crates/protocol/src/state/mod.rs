@@ -11,6 +11,7 @@ pub(crate) mod local;
 pub(crate) mod node;
 pub(crate) mod proofs;
 pub(crate) mod repair_lists;
+pub(crate) mod rotation;
 pub(crate) mod slice_backlog;
 pub(crate) mod timing;
 mod window;

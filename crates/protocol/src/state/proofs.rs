@@ -34,6 +34,8 @@ struct DrainEvidence {
     proven_epochs: RangeSet<u64>,
     /// The same, without removal by a failed audit. Their copies have had the true hashes.
     compared_epochs: RangeSet<u64>,
+    /// The intervals whose pruned certificates a count of their holders has found saved.
+    proven_intervals: RangeSet<u64>,
     /// When each epoch was last proven or estimated to be saved.
     saved_times: RangeMap<u64, Duration>,
     /// Those of the last audit, and when that ended.
@@ -121,6 +123,17 @@ impl Proofs {
     /// The epochs of which a proof during the drain has compared the copies with the bodies.
     pub(crate) fn list_compared_epochs(&self) -> RangeSet<u64> {
         self.drain_evidence.as_ref().map(|evidence| evidence.compared_epochs.clone()).unwrap_or_default()
+    }
+
+    pub(crate) fn record_proven_intervals(&mut self, intervals: RangeSet<u64>) {
+        if let Some(evidence) = &mut self.drain_evidence {
+            evidence.proven_intervals.extend(intervals);
+        }
+    }
+
+    /// The intervals whose pruned certificates have had a proof during the drain.
+    pub(crate) fn list_proven_intervals(&self) -> RangeSet<u64> {
+        self.drain_evidence.as_ref().map(|evidence| evidence.proven_intervals.clone()).unwrap_or_default()
     }
 
     /// Discards the proofs so far, which may count holders that have begun to leave since.

@@ -17,11 +17,11 @@ use rand::seq::IteratorRandom;
 use rangemap::RangeSet;
 
 use self::visits::AuditVisits;
-use super::estimate::{LiveHolder, Tallies};
+use super::estimate::{LiveHolder, Tallies, list_retained_epochs};
 use super::policy::get_audit_target_count;
 use super::report::{AuditResult, AuditSummary};
 use super::schedule::AuditKind;
-use crate::durability::drain::{are_shards_claimed, list_verified_slices};
+use crate::durability::drain::{are_shards_claimed, list_guarded_slices};
 use crate::durability::overlaps::{select_epochs, sum_overlaps};
 use crate::durability::transfer_durations::TransferDurations;
 use crate::fetch::{Need, PendingRequest, Priority, Requester};
@@ -30,8 +30,8 @@ use crate::peers::Peering;
 use crate::saved_rule::{Holder, Response, Verdict};
 use crate::state::fetcher::Fetcher;
 use crate::state::holders::{
-    CongestedHolders, MAX_CHALLENGE_DURATION, describe_claim, describe_reached_peer, is_dialable,
-    is_permanent,
+    CongestedHolders, MAX_CHALLENGE_DURATION, create_branch_filter, describe_claim, describe_reached_peer,
+    is_dialable, is_permanent,
 };
 use crate::state::node::NodeState;
 use crate::wire::event::Actions;
@@ -79,6 +79,8 @@ struct Candidate {
     key: PeerKey,
     /// Whether it was known to be a node, and no `rebuild` of release 0.1.0, when it became a candidate.
     is_permanent: bool,
+    /// Whether its tip has always been one that may be of an abandoned branch.
+    may_be_abandoned: bool,
     /// Below this epoch, only manifest keys may vouch for its other droplets.
     copied_epoch_end: u64,
     /// Whether it announced as many certificates as this node has shards of.
@@ -114,6 +116,8 @@ pub(super) struct Audit {
     pub(super) kind: AuditKind,
     /// Whether a loaded holder refuses its requests.
     pub(super) is_background: bool,
+    /// Whether it is a census that only [`Departures`](super::departures::Departures) takes.
+    pub(super) is_recount: bool,
     epoch_count: u64,
     /// The other epochs that were wholly raw here at some time during the audit.
     pub(super) raw_epochs: RangeSet<u64>,
@@ -155,12 +159,13 @@ impl Audit {
             epoch,
             kind,
             is_background,
+            is_recount: false,
             epoch_count: node.local.get_epoch_count(),
             raw_epochs: RangeSet::new(),
             graph,
             candidates: Vec::new(),
             drain_epoch: (node.proofs.is_draining())
-                .then(|| list_verified_slices(&node.local).first().map_or(u64::MAX, |epochs| epochs.start)),
+                .then(|| list_guarded_slices(node).first().map_or(u64::MAX, |epochs| epochs.start)),
             passed_slices: BTreeSet::new(),
             keys: BTreeSet::new(),
             congested_holders: CongestedHolders::default(),
@@ -277,7 +282,7 @@ impl Audit {
 
     /// Follows the holdings of this node and of the candidates. After a seal, the slices of the new epoch appear over seconds.
     pub(super) fn update_holdings(&mut self, node: &NodeState, fetcher: &Fetcher) {
-        self.raw_epochs.extend(node.local.get_complete_raw_epochs().iter().cloned());
+        self.raw_epochs.extend(list_retained_epochs(node));
         self.raw_epochs.remove(self.epoch..self.epoch + 1);
         for Candidate { connection, live, .. } in &mut self.candidates {
             if let Some(peer) = fetcher.peers.get(*connection)
@@ -304,6 +309,7 @@ impl Audit {
         if !claims.is_empty() {
             self.candidates.iter().for_each(|candidate| _ = quota.admit_peer(candidate.holder.ip));
         }
+        let may_be_abandoned = create_branch_filter(node, fetcher);
         for ((connection, peer), holder) in dialable.into_iter().zip(claims) {
             if self.candidates.len() >= get_size_limit(node) || !quota.admit_peer(holder.ip) {
                 continue;
@@ -320,6 +326,7 @@ impl Audit {
                 connection,
                 key: peer.info.key,
                 is_permanent: is_permanent(peering, peer),
+                may_be_abandoned: may_be_abandoned(peer),
                 copied_epoch_end: peer.key_claims.copied_epoch_end,
                 claims_shards: are_shards_claimed(&node.local, peer),
                 holder,
@@ -351,7 +358,7 @@ impl Audit {
             return;
         }
         let priority = if self.is_background { Priority::Background } else { Priority::Bulk };
-        let max_request_count = get_size_limit(node).min(MAX_REQUESTS_PER_CANDIDATE * self.candidates.len());
+        let max_request_count = self.get_max_request_count(node);
         for active_count in self.count_live_attempts(node, fetcher, 1)..MAX_ACTIVE_REQUEST_COUNT {
             if self.request_count >= max_request_count
                 || !fetcher.requests.is_admitted(Requester::Audit, priority)
@@ -371,6 +378,11 @@ impl Audit {
             candidate.requested_at = node.get_time();
             self.request_count += 1;
         }
+    }
+
+    fn get_max_request_count(&self, node: &NodeState) -> usize {
+        get_size_limit(node)
+            .min((MAX_REQUESTS_PER_CANDIDATE + self.visits.repeat_count) * self.candidates.len())
     }
 
     /// Prefers a sample of a slice, then one of repair droplets, then a droplet that makes a sample verifiable.
@@ -448,7 +460,7 @@ impl Audit {
     }
 
     /// Returns the tally of each epoch, and the verified holders that count. `get_passed_response` says how a candidate
-    /// with a correct sample counts.
+    /// with a correct sample counts, or any candidate of a recount.
     fn count_holders(
         &self,
         node: &NodeState,
@@ -461,7 +473,7 @@ impl Audit {
         let describe_candidate = |candidate: &Candidate| {
             let peer = fetcher.peers.get(candidate.connection);
             let response = match candidate.state {
-                SampleState::Passed => get_passed_response(candidate),
+                state if state == SampleState::Passed || self.is_recount => get_passed_response(candidate),
                 _ => (peer.map(|peer| describe_claim(peering, peer)))
                     .or_else(|| self.get_visited_claims().get(&candidate.key).copied())
                     .map_or(Response::Unresponsive, |holder| holder.response),
@@ -529,8 +541,8 @@ impl Audit {
     ) -> Tallies {
         let is_recent = |seen_at| node.get_time() <= seen_at + MAX_CHALLENGE_DURATION;
         let (tallies, _) = self.count_holders(node, peering, fetcher, |candidate| {
-            match (candidate.seen_at.is_some_and(is_recent), candidate.is_permanent && is_trusted(candidate))
-            {
+            let is_durable = candidate.is_permanent && !candidate.may_be_abandoned;
+            match (candidate.seen_at.is_some_and(is_recent), is_durable && is_trusted(candidate)) {
                 (true, true) => Response::Verified,
                 (true, false) => Response::Claimed,
                 (false, _) => Response::Unconfirmed,
@@ -546,6 +558,7 @@ impl Audit {
             && self.count_live_attempts(node, fetcher, FINAL_TIMEOUT_COUNT) == 0
             && now >= self.visits.refill_until
             && (now >= self.started_at + MAX_DIAL_WAIT
+                || self.visits.repeat_count > 0 && !self.needs_further_samples(node, peering, fetcher)
                 || !self.has_unvisited_peer(peering, fetcher) && !self.has_deferred_candidate(now, fetcher));
         self.has_reached_target || is_quiet || self.has_timed_out(node)
     }

@@ -9,7 +9,9 @@ use std::ops::Range;
 use cistern_code::{DropletId, SliceId};
 use rangemap::{RangeMap, RangeSet};
 
+use crate::ranges::subtract_ranges;
 use crate::saved_rule::Tally;
+use crate::state::node::NodeState;
 
 /// A holder that passed an audit, and whose slice and address group no other holder had used up.
 #[derive(Clone, Debug)]
@@ -23,6 +25,16 @@ pub(super) struct LiveHolder {
 
 /// The tally of each epoch that was sealed when the audit started.
 pub(super) type Tallies = RangeMap<u64, Tally>;
+
+/// The epochs that are not at risk, since they stay wholly raw here until a newer proof. The operator may delete an archive's
+/// files of a saved epoch at any time.
+pub(super) fn list_retained_epochs(node: &NodeState) -> RangeSet<u64> {
+    let inventory = node.local.get_inventory();
+    subtract_ranges(
+        node.local.get_complete_raw_epochs(),
+        &(&inventory.archived_epochs & &inventory.saved_epochs),
+    )
+}
 
 /// The first epoch with the fewest slices in any of `ranges`, and its tally.
 pub(super) fn find_lowest(

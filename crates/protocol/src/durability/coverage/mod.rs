@@ -1,6 +1,7 @@
 //! Auditing how many distinct slices are live, raising the alarm, and repairing. See `journal/audit.md`.
 
 mod audit;
+mod departures;
 mod estimate;
 mod imports;
 mod policy;
@@ -28,7 +29,8 @@ pub use crate::state::config::CoverageConfig;
 pub use crate::state::repair_lists::MAX_REPAIR_DROPLET_COUNT;
 
 use self::audit::Audit;
-use self::estimate::{Tallies, find_lowest};
+use self::departures::Departures;
+use self::estimate::{Tallies, find_lowest, list_retained_epochs};
 use self::imports::ImportRetention;
 pub(crate) use self::repair::RepairCheck;
 use self::repair::Repairer;
@@ -88,6 +90,7 @@ pub(crate) struct Coverage {
     audited_epoch_count: u64,
     pub(crate) repairer: Repairer,
     pub(crate) imports: ImportRetention,
+    pub(crate) departures: Departures,
 }
 
 impl Coverage {
@@ -116,6 +119,7 @@ impl Coverage {
             audited_epoch_count: 0,
             repairer: Repairer::default(),
             imports: ImportRetention::default(),
+            departures: Departures::default(),
         };
         coverage.publish_alarm(node, false);
         coverage
@@ -194,7 +198,8 @@ impl Coverage {
         if self.is_running() || self.requested_audit.is_some() {
             Duration::ZERO
         } else {
-            self.schedule.get_next_timeout().min(self.imports.get_next_timeout())
+            (self.schedule.get_next_timeout().min(self.imports.get_next_timeout()))
+                .min(self.departures.get_recount_time())
         }
     }
 
@@ -289,13 +294,16 @@ impl Coverage {
             self.interrupt_audit(node, peering, fetcher, actions);
             self.repairer.end_repair();
         } else if self.is_join_waiting && self.requested_audit.is_some() && !self.is_running() {
-            self.start_audit(node, fetcher, AuditKind::Sampling);
+            self.start_audit(node, fetcher, AuditKind::Sampling, None);
         } else if !needs.is_any_urgent(&needs.raw_epochs) && !self.is_running() && lacks_only_idle_slices {
             // A drain requests the audits that it needs. Any other would take the connections of its drawn successors.
             let due_kind = self.schedule.poll_due(node, peering, fetcher).filter(|_| !peering.is_leaving());
+            let recounted_epoch = (self.departures.poll_recount(node, &mut fetcher.rng))
+                .filter(|_| !peering.is_leaving() && due_kind.is_none() && self.requested_audit.is_none());
+            let due_kind = due_kind.or(recounted_epoch.map(|_| AuditKind::Census));
             let due_kind = due_kind.filter(|_| !self.review_deferral(node, peering, fetcher));
             match self.requested_audit.map(|_| AuditKind::Sampling).or(due_kind) {
-                Some(kind) => self.start_audit(node, fetcher, kind),
+                Some(kind) => self.start_audit(node, fetcher, kind, recounted_epoch),
                 None => {
                     let holders = self.result.as_ref().map_or(&[][..], |result| &result.holders);
                     self.repairer.start_repair(node, fetcher, holders)
@@ -335,6 +343,11 @@ impl Coverage {
             audit.request_droplets(node, fetcher, actions, session);
         }
         if (is_tick || audit.has_reached_target) && audit.is_finished(node, peering, fetcher) {
+            if audit.is_recount {
+                let claimed_epochs = audit.list_saved_epochs(node, peering, fetcher, true);
+                self.departures.record_recount(node, &mut fetcher.rng, &claimed_epochs);
+                return self.end_audit(node, peering, fetcher, actions);
+            }
             let result = audit.summarize(node, peering, fetcher);
             if let Some(audit) = self.take_audit(node, peering, fetcher, actions) {
                 self.apply_result(node, peering, fetcher, actions, result, &audit);
@@ -352,7 +365,13 @@ impl Coverage {
                 .review_load(now, are_holders_loaded(node, peering, fetcher))
     }
 
-    fn start_audit(&mut self, node: &NodeState, fetcher: &mut Fetcher, kind: AuditKind) {
+    fn start_audit(
+        &mut self,
+        node: &NodeState,
+        fetcher: &mut Fetcher,
+        kind: AuditKind,
+        recounted_epoch: Option<u64>,
+    ) {
         self.deferral = None;
         if node.local.get_epoch_count() == 0 {
             return;
@@ -362,13 +381,14 @@ impl Coverage {
             && !self.schedule.is_periodic_due(node.get_time());
         // Periodic audits stay random, or holders could keep only the epoch that is next.
         self.running_request = self.requested_audit.take();
-        let epoch = (self.running_request.flatten())
+        let epoch = (self.running_request.flatten().or(recounted_epoch))
             .or_else(|| find_estimated_epoch(node).filter(|_| is_background))
             .unwrap_or_else(|| self.draw_epoch(node, fetcher));
         let Some(graph) = node.local.get_epoch(epoch).map(|summary| node.create_graph(summary)) else {
             return;
         };
-        self.audit = Some(Audit::new(node, epoch, graph, kind, is_background, self.schedule.audit_timeout));
+        let audit = Audit::new(node, epoch, graph, kind, is_background, self.schedule.audit_timeout);
+        self.audit.insert(audit).is_recount = recounted_epoch.is_some();
     }
 
     /// Draws uniformly, except that half of the audits check an epoch with an alarming estimate.
@@ -421,7 +441,9 @@ impl Coverage {
         let audit = self.audit.take()?;
         fetcher.requests.cancel_claims(Requester::Audit, |_| true, actions);
         self.audit_count += u64::from(audit.kind == AuditKind::Sampling);
-        self.schedule.record_end(node, audit.kind, audit.is_finished(node, peering, fetcher));
+        if !audit.is_recount {
+            self.schedule.record_end(node, audit.kind, audit.is_finished(node, peering, fetcher));
+        }
         if audit.kind == AuditKind::Sampling && !audit.is_background {
             self.was_interrupted = true;
             self.schedule.postpone_periodic_audit(node, fetcher);
@@ -446,8 +468,8 @@ impl Coverage {
         let is_unknown = select_verdict(Verdict::Unknown).contains(&epoch);
         self.schedule.has_enough_claims = !select_verdict(Verdict::NotSaved).contains(&epoch);
         let mut coded_tallies = result.tallies.clone();
-        let raw_epochs = node.local.get_complete_raw_epochs().union(&audit.raw_epochs);
-        raw_epochs.for_each(|epochs| coded_tallies.remove(epochs));
+        let retained_epochs = list_retained_epochs(node);
+        retained_epochs.union(&audit.raw_epochs).for_each(|epochs| coded_tallies.remove(epochs));
         // A third of the peers cannot cause this, but a crowd of newcomers can, and repair would add to it.
         let refusal_count = peering.iter_refusing_addresses(node.now).count() as u32;
         if is_unknown && busy_holder_count + refusal_count > live_slice_count {
@@ -620,6 +642,7 @@ impl Coverage {
             }
         }
         node.proofs.record_audit(node.now.monotonic, &saved_epochs);
+        self.departures.record_audit(&saved_epochs);
         self.repairer.once_estimated_epochs.extend(saved_epochs.iter().cloned());
         node.proofs.estimated_epochs.extend(saved_epochs);
     }
@@ -668,7 +691,7 @@ impl Coverage {
         let is_unsaved =
             |epoch: &u64| tallies.get(epoch).is_some_and(|tally| tally.get_verdict(coding) != Verdict::Saved);
         epochs.extend(summary.map(|summary| summary.epoch).filter(is_unsaved).map(|epoch| epoch..epoch + 1));
-        subtract_ranges(&epochs, node.local.get_complete_raw_epochs()).first().map(|epochs| epochs.start)
+        subtract_ranges(&epochs, &list_retained_epochs(node)).first().map(|epochs| epochs.start)
     }
 
     /// Applies the rule for "saved" to the least covered epoch, as `cistern verify` does to each.
@@ -728,8 +751,7 @@ fn find_estimated_epoch(node: &NodeState) -> Option<u64> {
     unconfirmed_epochs.intersection(&node.proofs.estimated_epochs).next().map(|epochs| epochs.start)
 }
 
-/// The least covered epoch of `tallies` that is not wholly raw here. A raw epoch is not at risk.
+/// The least covered epoch of `tallies` that is not retained.
 fn find_lowest_coded(node: &NodeState, tallies: &Tallies) -> Option<(u64, Tally)> {
-    let local = &node.local;
-    find_lowest(tallies, local.get_complete_raw_epochs().gaps(&(0..local.get_epoch_count())))
+    find_lowest(tallies, list_retained_epochs(node).gaps(&(0..node.local.get_epoch_count())))
 }

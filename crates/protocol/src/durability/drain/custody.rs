@@ -38,9 +38,11 @@ pub(super) struct Custody {
     has_raw_epoch: bool,
     /// Those of `slice_epochs` that have had repair droplets here, and too few slices for a rebuild without such droplets.
     pub repair_epochs: RangeSet<u64>,
-    /// The intervals with certificates of which the store has only a shard, and that no audit has found saved.
+    /// The intervals with certificates of which the store has only a shard, unless an audit and a proof have found them saved.
     pub shard_intervals: RangeSet<u64>,
-    /// The sealed epochs in which those begin.
+    /// Those that lack only the proof. An audit does not show which bundles its holders have.
+    pub unproven_intervals: RangeSet<u64>,
+    /// The sealed epochs in which the others begin.
     shard_epochs: RangeSet<u64>,
     /// The sealed epochs with no trace of a slice. A copied one leaves none if its directory is hidden.
     pub unknown_epochs: RangeSet<u64>,
@@ -75,13 +77,14 @@ impl Custody {
         let (covered_epochs, required_epochs) = (&raw_epochs | &saved_epochs, list_required_slices(local));
         let findings = node.proofs.get_findings(node.get_time());
         let trusted_epochs = &(&findings.encoded_epochs | &node.proofs.list_compared_epochs()) | &raw_epochs;
-        let unproven_epochs =
-            subtract_ranges(&(&saved_epochs & &list_verified_slices(local)), &trusted_epochs);
+        let unproven_epochs = subtract_ranges(&(&saved_epochs & &list_guarded_slices(node)), &trusted_epochs);
         let slice_epochs = &subtract_ranges(&required_epochs, &covered_epochs) | &unproven_epochs;
-        let shard_intervals = subtract_ranges(
-            &(&local.certificates.pruned_intervals & &list_starting_intervals(Some(0..end_height))),
-            &list_starting_intervals(list_epoch_heights(local, &findings.shard_epochs)),
-        );
+        let pruned_intervals =
+            &local.certificates.pruned_intervals & &list_starting_intervals(Some(0..end_height));
+        let audited_intervals =
+            &pruned_intervals & &list_starting_intervals(list_epoch_heights(local, &findings.shard_epochs));
+        let unaudited_intervals = subtract_ranges(&pruned_intervals, &audited_intervals);
+        let unproven_intervals = subtract_ranges(&audited_intervals, &node.proofs.list_proven_intervals());
         // No peer counts on the slices of an unfinished copy.
         let may_have_slices = local.role != Role::Reader && !node.is_provisional();
         let sealed_epochs = 0..if may_have_slices { local.find_epoch(end_height) } else { 0 };
@@ -111,8 +114,9 @@ impl Custody {
             slice_epochs,
             unproven_epochs,
             has_raw_epoch: !raw_epochs.is_empty(),
-            shard_epochs: list_interval_epochs(local, &shard_intervals),
-            shard_intervals,
+            shard_epochs: list_interval_epochs(local, &unaudited_intervals),
+            shard_intervals: &unaudited_intervals | &unproven_intervals,
+            unproven_intervals,
             unknown_epochs: (&covered_epochs | &required_epochs).gaps(&sealed_epochs).collect(),
             archived_epochs: &raw_epochs & &inventory.archived_epochs,
         }
@@ -263,12 +267,16 @@ pub(in crate::durability) fn are_shards_claimed(local: &LocalChain, peer: &Peer)
     peer.announcement.certificate_weight >= certificate_count * u64::from(IntervalSummary::HEIGHT_WEIGHT)
 }
 
-/// The epochs of which the node has had droplets that rest on no manifest key, and no archive to encode them again.
-/// Copies under those keys do not replace them.
-pub(in crate::durability) fn list_verified_slices(local: &LocalChain) -> RangeSet<u64> {
-    let inventory = local.get_inventory();
-    let copied_epochs = subtract_ranges(&inventory.key_copy_epochs, &list_required_repairs(local));
-    subtract_ranges(&list_required_slices(local), &(&copied_epochs | &inventory.archived_epochs))
+/// The epochs whose slice no unchecked copy under manifest keys replaces. The node's own copy may be true beside forged
+/// ones, so only those are exempt that an archive can encode again, or that no peer has counted.
+pub(in crate::durability) fn list_guarded_slices(node: &NodeState) -> RangeSet<u64> {
+    let (local, inventory) = (&node.local, node.local.get_inventory());
+    let mut epochs = subtract_ranges(&list_required_slices(local), &inventory.archived_epochs);
+    if node.is_provisional() {
+        let copied_epochs = subtract_ranges(&inventory.key_copy_epochs, &list_required_repairs(local));
+        epochs = subtract_ranges(&epochs, &copied_epochs);
+    }
+    epochs
 }
 
 fn list_required_repairs(local: &LocalChain) -> RangeSet<u64> {

@@ -21,6 +21,12 @@ impl Drain {
                 .iter()
                 .find(|(_, peer)| !self.successors.is_empty() && custody.is_slice_claimed(peer));
             missing.push(match claimant {
+                None if custody.slice_epochs.is_empty() && custody.shard_intervals == custody.unproven_intervals => format!(
+                    "the node counts the holders of the certificate shards of {} intervals: wait, or if that number does not \
+                     fall, name a --successor that has them with --slice-id {}, or add nodes",
+                    count_missing(&custody.unproven_intervals, &RangeSet::new()),
+                    custody.slice,
+                ),
                 None if custody.slice_epochs.is_empty() => format!(
                     "the node holds only a shard of the certificates of {} intervals that it has not found saved: name a \
                      --successor that has them with --slice-id {}, or add nodes until they are saved",

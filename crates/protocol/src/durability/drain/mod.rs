@@ -9,6 +9,7 @@ mod handover;
 mod missing;
 mod quorum;
 mod readback;
+mod visits;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -22,10 +23,11 @@ use serde::{Deserialize, Serialize};
 use self::audits::AuditTimer;
 pub(crate) use self::custody::find_sync_end_height;
 use self::custody::{Custody, count_missing};
-pub(super) use self::custody::{are_shards_claimed, list_verified_slices};
+pub(super) use self::custody::{are_shards_claimed, list_guarded_slices};
 pub(crate) use self::handover::list_handover_heights;
 use self::quorum::{is_draw_conclusive, is_majority_of_network};
 use self::readback::Readback;
+use self::visits::Visit;
 use super::coverage::RepairCheck;
 use crate::fetch::{Peer, PendingRequest};
 use crate::peers::Peering;
@@ -35,7 +37,7 @@ use crate::state::holders::is_dialable;
 use crate::state::node::NodeState;
 use crate::wire::drain_job::DrainOutcome;
 use crate::wire::event::Actions;
-use crate::wire::ids::ConnectionId;
+use crate::wire::ids::{ConnectionId, PeerKey};
 
 /// The time between the dials to a successor, and between the scans of all intervals.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
@@ -62,6 +64,7 @@ pub(crate) struct Drain {
     pub(crate) successors: Vec<Vec<SocketAddr>>,
     custody: Custody,
     readbacks: BTreeMap<ConnectionId, Readback>,
+    visits: BTreeMap<PeerKey, Visit>,
     /// Whether a challenge runs, during which the node serves no request.
     pub(crate) is_challenging: bool,
     /// The drawn peers that are not connected, and count against a quorum.
@@ -95,6 +98,9 @@ impl Drain {
         for interval in custody.iter_extended_intervals(&self.custody) {
             self.readbacks.values_mut().for_each(|readback| readback.repeat_interval(interval));
         }
+        if !self.custody.contains(&custody) {
+            self.visits.clear();
+        }
         self.custody = custody;
     }
 
@@ -110,6 +116,15 @@ impl Drain {
             self.custody.lost_heights.first().map(|heights| node.local.find_epoch(heights.start));
         (lost_epoch.filter(|&epoch| epoch < node.local.get_epoch_count()))
             .or(self.custody.find_unproven_epoch().filter(|_| !self.has_slice_successor))
+    }
+
+    /// The intervals whose shards need a proof. It downloads a shard from each holder, so a named successor with the
+    /// node's slice id is asked first.
+    pub(crate) fn list_unproven_intervals(&self, node: &NodeState) -> RangeSet<u64> {
+        match self.has_slice_successor && self.readbacks.values().all(|readback| !readback.has_failed) {
+            true => RangeSet::new(),
+            false => subtract_ranges(&self.custody.unproven_intervals, &node.proofs.list_proven_intervals()),
+        }
     }
 
     /// The first repair droplets that a successor has listed, and that the node has yet to compute.
@@ -170,7 +185,11 @@ impl Drain {
             self.update_custody(node);
             self.dial_successors(node, peering, fetcher, actions);
             self.has_slice_successor = !self.lacks_slice_successor(node, peering, fetcher);
+            self.expire_visits(node, peering, fetcher);
             self.was_drained = self.is_drained(node, peering, fetcher);
+            if !self.was_drained {
+                self.replace_answered_peers(node, peering, fetcher, actions);
+            }
             self.review_draw(node, peering, actions);
         }
         self.move_readbacks(peering, fetcher);
@@ -181,8 +200,9 @@ impl Drain {
         };
         let may_pass =
             |connection, peer: &Peer| is_due(connection, peer) || self.has_passed(node, connection, peer);
-        let is_challenging =
-            !self.is_drained(node, peering, fetcher) && self.has_quorum(node, peering, fetcher, may_pass);
+        let is_challenging = !self.is_drained(node, peering, fetcher)
+            && (self.has_quorum(node, peering, fetcher, may_pass)
+                || self.needs_visits(node, peering, fetcher, may_pass));
         let mut sources = self.list_candidates(peering, fetcher);
         sources.retain(|&(connection, peer)| is_challenging && is_due(connection, peer));
         for source in Vec::from_iter(sources.into_iter().map(|(connection, _)| connection)) {
@@ -291,9 +311,10 @@ impl Drain {
                 && answers.iter().any(|&(peer, _)| has_unknown_epochs(peer));
         }
         answers.iter_mut().for_each(|(peer, agrees)| *agrees = *agrees && has_unknown_epochs(peer));
+        answers.retain(|(peer, _)| !self.visits.contains_key(&peer.info.key));
         node.get_time() >= self.started_at + REDIAL_TIME
-            && is_draw_conclusive(node, peering, &answers, self.salt)
-            || !peering.is_discovering() && is_majority_of_network(node, peering, &answers)
+            && is_draw_conclusive(node, peering, &answers, &self.visits, self.salt)
+            || !peering.is_discovering() && is_majority_of_network(node, peering, &answers, &self.visits)
     }
 
     /// A drawn peer with the node's slice id is no successor for it, since one peer may be a liar.

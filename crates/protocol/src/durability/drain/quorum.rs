@@ -1,10 +1,13 @@
 //! Whether the peers that have passed a default drain include an honest one.
 
+use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
+use super::visits::Visit;
 use crate::fetch::Peer;
 use crate::peers::Peering;
 use crate::state::node::NodeState;
+use crate::wire::ids::PeerKey;
 use crate::witnesses::{Answer, Votes};
 
 /// Whether so many drawn peers agree that one of them is honest. `salt` draws those that have dialed this node.
@@ -14,6 +17,7 @@ pub(super) fn is_draw_conclusive(
     node: &NodeState,
     peering: &Peering,
     answers: &[(&Peer, bool)],
+    visits: &BTreeMap<PeerKey, Visit>,
     salt: u64,
 ) -> bool {
     let max_hash = (peering.get_draw_probability() * u64::MAX as f64) as u64;
@@ -31,7 +35,8 @@ pub(super) fn is_draw_conclusive(
     let mut answers = Vec::from_iter(
         drawn.map(|&(peer, agrees)| (peer.info.address.ip(), Answer::new(agrees, peer.connected_at))),
     );
-    answers.extend(peering.list_absent_witnesses(|_| false));
+    answers.extend(visits.values().map(|visit| (visit.ip, Answer::new(true, visit.drawn_at))));
+    answers.extend(peering.list_absent_witnesses(|key| visits.contains_key(&key)));
     peering.iter_draw_prefixes(node.now).any(|draw_times| {
         Votes::count_draw(node.config.max_holders_per_subnet, &answers, &draw_times).is_conclusive()
     })
@@ -40,11 +45,18 @@ pub(super) fn is_draw_conclusive(
 /// Whether more of all known peers agree than can be liars, and most of those that would fetch bodies.
 ///
 /// A peer declares its own role, so the `storage` nodes stay in the first total.
-pub(super) fn is_majority_of_network(node: &NodeState, peering: &Peering, answers: &[(&Peer, bool)]) -> bool {
+pub(super) fn is_majority_of_network(
+    node: &NodeState,
+    peering: &Peering,
+    answers: &[(&Peer, bool)],
+    visits: &BTreeMap<PeerKey, Visit>,
+) -> bool {
     let count_votes = |is_counted: fn(&Peer) -> bool| {
         let connected = answers.iter().filter(|&&(peer, agrees)| agrees || is_counted(peer));
         // The peers that remain during an outage may all lie, so a failed dial removes no voter.
-        let absent = peering.iter_unconnected_records().map(|record| (record.address.ip(), false));
+        let absent = (peering.iter_unconnected_records().filter(|record| !visits.contains_key(&record.key)))
+            .map(|record| (record.address.ip(), false))
+            .chain(visits.values().map(|visit| (visit.ip, true)));
         let known =
             Vec::from_iter(connected.map(|&(peer, agrees)| (peer.info.address.ip(), agrees)).chain(absent));
         Votes::count_answers(node.config.max_holders_per_subnet, known.into_iter())

@@ -5,6 +5,7 @@
 mod backlog;
 mod catch_up;
 mod delivery;
+mod handover;
 mod inherited;
 mod requests;
 mod shards;
@@ -18,10 +19,12 @@ use std::time::Duration;
 
 use cistern_code::Buffer;
 use cistern_code::certificates::{HeightMask, get_interval, get_interval_heights};
+use rangemap::RangeSet;
 
 use self::catch_up::CatchUp;
 pub(crate) use self::delivery::CertificateWait;
 use self::delivery::Deliveries;
+use self::handover::CertificateHandover;
 use self::inherited::InheritedBlocks;
 use self::shards::Shards;
 use self::sizes::CertificateSizes;
@@ -51,6 +54,7 @@ pub(crate) struct Certificates {
     shards: Shards,
     deliveries: Deliveries,
     catch_up: CatchUp,
+    handover: CertificateHandover,
     inherited: Option<InheritedBlocks>,
     /// Whether the scan of an output file needs certificates. It reads those of several intervals at once.
     pub(crate) is_scanning: bool,
@@ -64,6 +68,21 @@ pub(crate) struct Certificates {
 impl Certificates {
     pub(crate) fn set_archived_heights(&mut self, heights: BTreeMap<u64, HeightMask>) {
         self.shards.archived_heights = heights;
+    }
+
+    /// Seeks a proof for the pruned certificates of `intervals`. Returns whether those differ from the last ones.
+    pub(crate) fn set_drained_intervals(&mut self, intervals: RangeSet<u64>) -> bool {
+        std::mem::replace(&mut self.shards.drained_intervals, intervals) != self.shards.drained_intervals
+    }
+
+    /// Returns the intervals that have had such a proof since the last call.
+    pub(crate) fn take_proven_intervals(&mut self) -> RangeSet<u64> {
+        std::mem::take(&mut self.shards.proven_intervals)
+    }
+
+    /// Discards the responses for those proofs, whose senders may begin to leave before the next drain.
+    pub(crate) fn end_drain_proofs(&mut self) {
+        self.shards.end_drain_proofs();
     }
 
     pub(crate) fn set_audit_count(&mut self, audit_count: u64) {
@@ -206,6 +225,7 @@ impl Certificates {
         match (request, response) {
             (Request::CertificateIndex { intervals }, CertificateResponse::Index(claims)) => {
                 let mut claims = Vec::from_iter(intervals.clone().zip(claims));
+                self.handover.add_index(node, source, &claims);
                 let local = &node.local.certificates;
                 claims.retain(|(interval, claim)| claim.may_add_to(local.get_weight(*interval)));
                 let shared_end = fetcher.peers.get(source).map_or(u64::MAX, Peer::get_shared_end);
@@ -224,6 +244,8 @@ impl Certificates {
                 if has_changed {
                     fetcher.credit_peer(peering, source, 0);
                     self.fetched_bytes += byte_count;
+                } else {
+                    self.handover.record_denial(source, interval);
                 }
             }
             (request, CertificateResponse::Shards(reports)) => {
@@ -264,6 +286,7 @@ impl Certificates {
         copier.poll(node, fetcher, actions, self.sizes.get_shard_bytes(), self.is_copying_slice);
         let is_awaited = |height| self.deliveries.needed_heights.contains(&height);
         self.sync.poll(node, fetcher, actions, &last_heights, is_awaited, &copier.deferred_intervals);
+        self.handover.poll(node, peering, fetcher, actions);
         self.shards.poll(node, peering, fetcher, actions);
     }
 }

@@ -32,7 +32,7 @@ impl Certificates {
         connection: ConnectionId,
     ) {
         if let Some(peer) = fetcher.peers.get(connection) {
-            self.shards.record_departure(node, peering, connection, peer);
+            self.shards.record_departure(node, peering, fetcher, connection, peer);
         }
     }
 

@@ -21,6 +21,7 @@ pub(crate) use self::checks::describe_key_alarm;
 use self::gossip::SignatureGossip;
 pub(crate) use self::join::{ARCHIVE_OUTAGE_TIME, JoinCause, SliceJoin};
 pub(crate) use self::statements::{StatementSync, list_unfetched_indices};
+pub(crate) use self::sync::expects_manifests;
 use self::verification::HistoryVerifier;
 use super::slices::SliceKeeper;
 use crate::fetch::{PendingRequest, Requester};

@@ -101,6 +101,21 @@ pub(super) fn find_offered_manifests(node: &NodeState, fetcher: &Fetcher) -> Ran
     claims.filter(|claimed| !claimed.is_empty()).flat_map(|claimed| missing.intersection(claimed)).collect()
 }
 
+/// Whether a missing manifest may still arrive. The claims of silent peers count, since the local link may be the cause.
+pub(crate) fn expects_manifests(node: &NodeState, fetcher: &Fetcher) -> bool {
+    let inventory = node.local.get_inventory();
+    let missing = find_missing_epochs(node, &inventory.manifest_epochs);
+    let has_missing = |epochs: &RangeSet<u64>| missing.intersection(epochs).next().is_some();
+    let mut peers = fetcher.peers.iter().map(|(_, peer)| peer).peekable();
+    !missing.is_empty()
+        && (peers.peek().is_none()
+            || has_missing(inventory.statements.get_attested(Topic::Manifest))
+            || peers.any(|peer| {
+                has_missing(&peer.announcement.manifest_epochs)
+                    || !peer.key_claims.statements.is_empty() && has_missing(&peer.key_claims.manifest_epochs)
+            }))
+}
+
 fn find_missing_epochs(node: &NodeState, held_epochs: &RangeSet<u64>) -> RangeSet<u64> {
     held_epochs.gaps(&(0..node.local.get_epoch_count())).collect()
 }

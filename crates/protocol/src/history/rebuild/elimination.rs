@@ -29,6 +29,8 @@ const DIAL_ROUND_TRIP_COUNT: f64 = 4.0;
 const COMPARISON_INTERVAL: Duration = Duration::from_millis(250);
 /// An exhausted solver runs again after this long, and refused droplets are requested again.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// A replaced holder is dialed again within this time.
+const ROTATION_TIME: Duration = Duration::from_secs(20);
 /// The suspicion that a [`SuspicionPrior`] adds. It exceeds that of withholding and of the requests for a whole slice.
 const PRIOR_SUSPICION: u32 = 32;
 
@@ -153,6 +155,13 @@ impl EpochFetch {
         };
         match state.phase {
             Phase::Peeling if is_faster || self.is_stalled => self.start_collecting(),
+            Phase::Exhausted(time)
+                if fetcher.rotation.epoch == Some(self.epoch)
+                    && (state.sequel == Sequel::Collect || now >= time + RETRY_INTERVAL) =>
+            {
+                self.refused.clear();
+                self.start_collecting();
+            }
             Phase::Exhausted(time) if now >= time + RETRY_INTERVAL || state.max_holder_count.1 > time => {
                 state.phase = Phase::Fetching;
                 self.refused.clear();
@@ -187,6 +196,17 @@ impl EpochFetch {
         let is_due = match self.elimination.phase {
             Phase::Collecting if self.plan.is_complete() && self.selection.is_plan_current => {
                 under_way.all(|attempt| attempt.role != Role::Member)
+            }
+            // The solver plans only with the connected holders, and would ask them for nothing.
+            Phase::Collecting
+                if fetcher.rotation.epoch == Some(self.epoch)
+                    && !self.plan.is_complete()
+                    && self
+                        .progress
+                        .get_stall_time(node.get_time())
+                        .is_none_or(|time| time < ROTATION_TIME) =>
+            {
+                false
             }
             Phase::Collecting if self.progress.is_expired => {
                 under_way.all(|attempt| attempt.role == Role::Tentative)

@@ -1,5 +1,6 @@
 //! Deriving the node's demand for peers from the work of the other components.
 
+use crate::history::availability::has_absent_sources;
 use crate::protocol::Protocol;
 use crate::protocol::demand::{PeerNeed, are_drawn_peers_loaded};
 use crate::wire::message::Load;
@@ -8,6 +9,10 @@ impl Protocol {
     pub(super) fn review_demand(&mut self) {
         let need = self.get_peer_need();
         self.peer_need = need;
+        let limited_epoch = need.find_limited_epoch(&self.node);
+        let rotated_epoch = limited_epoch
+            .filter(|&epoch| has_absent_sources(&self.node, &self.peering, &self.fetcher, epoch));
+        self.fetcher.rotation.update(limited_epoch.is_some(), rotated_epoch);
         let is_discovery_limited = need == PeerNeed::Following
             && !self.saver.is_active()
             && self.manifests.join.is_discovery_limited(&self.node);

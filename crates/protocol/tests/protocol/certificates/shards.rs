@@ -4,11 +4,11 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use cistern_code::certificates::{CertificateBundle, CertificateShard, HeightMask, IntervalSummary};
-use cistern_ledger::Certificate;
-use cistern_protocol::peers::TEMPORARY_PEER_FLAG;
+use cistern_ledger::{BlockId, Certificate};
+use cistern_protocol::peers::{DRAIN_CAPABILITY, TEMPORARY_PEER_FLAG};
 use cistern_protocol::{
-    Action, Announcement, CertificateJob, CertificateOutcome, Config, Event, IntervalReport, Job, JoinConfig,
-    StreamId,
+    Action, Announcement, CertificateJob, CertificateOutcome, Config, ConnectionId, Event, IntervalReport,
+    Job, JobError, JoinConfig, Outcome, StreamId, Tip,
 };
 
 use super::delivery::{SECOND, list_deniers, start_node};
@@ -747,4 +747,55 @@ fn read_behind_undecodable_intervals_is_delivered_before_its_timeout() {
         harness.open_read(StreamId(1), READ_HEIGHT).run_for(30 * SECOND).has_delivered_certificate;
     assert!(harness.run_for(RUN_TIME).has_delivered_certificate);
     assert!(is_timely);
+}
+
+#[test]
+fn holders_on_a_longer_branch_prove_no_bundle_beside_a_conflicting_peer() {
+    let bundle = create_bundle(20, 0);
+    let heights = bundle.get_heights();
+    let summary = IntervalSummary { raw_heights: heights, coded_heights: heights, excess_bytes: 1 << 20 };
+    let tip = Some(Tip { height: EPOCH_COUNT + 1, id: BlockId([4; 32]), timestamp_ms: 0 });
+    for (has_fork, expected_count) in [(true, 0), (false, 1)] {
+        let mut holders = list_distinct_holders(&bundle, MIN_SAVED_SLICES + 1);
+        holders.iter_mut().for_each(|holder| holder.behavior = Behavior::Busy);
+        holders[0] = ScriptedPeer { tip, ..ScriptedPeer::default() };
+        let mut harness = Harness::new(summary, false, &[holders]);
+        harness.run_for(SECOND);
+        if has_fork {
+            let result = Err(JobError::ClearedConflict { probe_height: None, common_end_height: 0 });
+            let outcome = Outcome::HeadersAppended { source: ConnectionId(1), result };
+            harness.events.push_back(Event::Outcome(outcome));
+        }
+        for index in 2..=MIN_SAVED_SLICES + 1 {
+            let (slice, slice_epochs) = (u32::from(index) - 1, [0..EPOCH_COUNT; 1].into());
+            let announcement =
+                Announcement { tip, slice, slice_epochs, clock_unix_ms: 1, ..Default::default() };
+            harness.events.push_back(receive_announcement(index, announcement));
+        }
+        harness.peers.iter_mut().for_each(|peer| peer.behavior = Behavior::Honest);
+        assert_eq!(harness.run_for(RUN_TIME).decoded_bundles.len(), expected_count, "{has_fork}");
+    }
+}
+
+#[test]
+fn pruned_certificates_are_fetched_only_from_a_leaving_peer_and_among_too_few_holders() {
+    let bundle = create_bundle(20, 0);
+    let summary = IntervalSummary { coded_heights: bundle.get_heights(), ..Default::default() };
+    for (capabilities, holder_count, expected) in [
+        (TEMPORARY_PEER_FLAG | DRAIN_CAPABILITY, 100, true),
+        (TEMPORARY_PEER_FLAG, 100, false),
+        (TEMPORARY_PEER_FLAG | DRAIN_CAPABILITY, 130, false),
+    ] {
+        let report = IntervalReport { raw_heights: bundle.get_heights(), ..Default::default() };
+        let raw_holder = ScriptedPeer { report, capabilities, ..Default::default() };
+        let mut harness =
+            Harness::new(summary, false, &[list_distinct_holders(&bundle, holder_count), vec![raw_holder]]);
+        harness.description.held_roots = vec![bundle.get_root()];
+        let expected_heights = Vec::from_iter(expected.then(|| bundle.get_heights()));
+        assert_eq!(
+            harness.run_for(2 * RUN_TIME).requested_heights,
+            expected_heights,
+            "{capabilities}, {holder_count}"
+        );
+    }
 }

@@ -129,3 +129,44 @@ fn stalled_rebuild_visits_every_holder_again_after_its_link_was_down() {
     let visited_count = network.run_for(45).dialed_listeners.len();
     assert!(visited_count >= 140, "{visited_count}");
 }
+
+/// Returns a node with the default number of symbols.
+fn create_large_epoch_holder(inventory: Inventory, min_saved_slices: u32) -> Network {
+    let mut network = Network::with_config(1, inventory, |config| {
+        (config.coding.symbol_count, config.coding.min_saved_slices) = (1024, min_saved_slices);
+        config.block_interval_ms = 3_600_000;
+        config.peering.limit_connections(MIN_CONNECTION_LIMIT);
+    });
+    network.answers_pings = true;
+    network
+}
+
+#[test]
+fn audit_returns_to_the_holders_whose_symbols_make_further_samples_verifiable() {
+    let mut network = create_large_epoch_holder(create_inventory(0..0), 87);
+    add_listeners(network.add_holders(0..1, Honest), 1..97, Honest)
+        .run_for(1)
+        .protocol
+        .request_audit(Some(0));
+    while network.run_for(1).get_status().coverage.audit_count == 0 {}
+    let slice_count = network.get_status().coverage.live_slice_count;
+    assert!(slice_count >= Some(87), "{slice_count:?} after {:?}", network.elapsed);
+}
+
+#[test]
+fn default_drain_ends_beside_a_third_of_liars_and_not_beside_a_majority() {
+    for behavior in [Corrupt, Busy, Silent] {
+        for (honest_share, expected) in [(10, true), (6, false)] {
+            let mut network = create_limited_node(1, create_inventory(0..2));
+            let get_behavior = |index| if index % 15 < honest_share { Honest } else { behavior };
+            network.listeners.extend((1..241).map(|index| (index, (index, get_behavior(index)))));
+            network.has_tail_on_listeners = true;
+            network.protocol.start_drain(Vec::new());
+            network.add_records(1..241).add_holders(1..2, Honest);
+            network.step = Duration::from_millis(100);
+            let is_drained = (0..100).any(|_| network.run_for(1).protocol.get_drain_status().is_drained);
+            let missing = network.protocol.get_drain_status().missing;
+            assert_eq!(is_drained, expected, "{behavior:?}, {honest_share}: {missing:?}");
+        }
+    }
+}

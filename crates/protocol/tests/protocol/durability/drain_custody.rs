@@ -10,6 +10,7 @@ use super::drain::*;
 use super::network::Behavior::*;
 use super::network::*;
 use super::visits::{add_listeners, create_certificate_holder};
+use crate::certificates::harness::create_bundle;
 use crate::common::*;
 
 const ONE_CERTIFICATE_WEIGHT: u64 = IntervalSummary::HEIGHT_WEIGHT as u64;
@@ -26,6 +27,7 @@ fn set_raw_certificates(network: &mut Network, heights: &[u64]) {
 }
 
 fn set_coded_certificate(network: &mut Network) {
+    network.bundle = Some(create_bundle(1, 0));
     let summary = IntervalSummary { coded_heights: HeightMask::from_iter([1]), ..Default::default() };
     network
         .events
@@ -322,12 +324,24 @@ fn holders_that_declare_copies_or_no_shards_do_not_end_the_audit_of_a_drain() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: copies under manifest keys release a copied slice")]
 fn copies_under_manifest_keys_release_no_copied_slice() {
     let inventory = Inventory { key_copy_epochs: create_set(0..1), ..create_inventory(0..0) };
     let mut network = start_drain_with_inventory(1, inventory);
     let is_drained = is_drained_after(network.add_copiers(100..112, ForgedCopy), 30);
-    assert!(!is_drained, "known issue: copies under manifest keys release a copied slice");
+    assert!(!is_drained);
+}
+
+#[test]
+fn true_copies_release_a_copied_slice_after_a_proof() {
+    for role in [Role::Full, Role::Storage] {
+        let inventory = Inventory { key_copy_epochs: create_set(0..1), ..create_inventory(0..0) };
+        let mut network = Network::with_config(1, inventory, |config| config.role = role);
+        network.answers_pings = true;
+        network.protocol.start_drain(vec![vec![([127, 1, 1, 1], 1001).into()]]);
+        let is_drained = is_drained_after(network.add_copiers(100..112, Honest), 30);
+        assert!(is_drained, "{role:?}: {}", describe_missing(&network));
+        assert!(!network.hashing_times.is_empty() && network.inventory.raw_heights.is_empty(), "{role:?}");
+    }
 }
 
 #[test]
@@ -404,4 +418,56 @@ fn shards_stay_in_the_custody_of_a_node_with_all_bodies() {
     set_coded_certificate(&mut network);
     assert!(!is_drained_after(network.add_raw_holders(100..101, Honest), 30));
     assert!(describe_missing(&network).contains("only a shard of the certificates"));
+}
+
+#[test]
+fn announcements_release_no_shard_of_a_bundle_that_the_holders_lack() {
+    for (behavior, expected) in [(&Corrupt, false), (&Busy, false), (&Honest, true)] {
+        let mut network = start_drain_with_inventory(1, create_inventory(0..0));
+        set_coded_certificate(&mut network);
+        (network.add_holders(100..112, OnlyDroplets(behavior)))
+            .edit_announcements(|announcement| announcement.certificate_weight = ONE_CERTIFICATE_WEIGHT);
+        let is_drained = is_drained_after(&mut network, 60);
+        assert_eq!(is_drained, expected, "{behavior:?}: {}", describe_missing(&network));
+    }
+}
+
+#[test]
+fn shard_is_released_by_holders_of_its_bundle_beside_a_third_of_liars() {
+    for (honest_count, behavior, expected) in [
+        (140, &Corrupt, true),
+        (140, &Busy, true),
+        (140, &Silent, true),
+        (140, &Dripping, true),
+        (100, &Corrupt, false),
+    ] {
+        let mut network = create_certificate_holder(false);
+        network.add_holders(1..honest_count, Honest).add_holders(honest_count..210, OnlyDroplets(behavior));
+        network.edit_announcements(|announcement| {
+            announcement.certificate_weight = 20 * ONE_CERTIFICATE_WEIGHT;
+            announcement.tip = create_stored_state(200 * BLOCKS_PER_EPOCH, Inventory::default()).tip;
+        });
+        network.protocol.start_drain(vec![vec![([127, 1, 1, 1], 1001).into()]]);
+        let is_drained = network.run_for(60).protocol.get_drain_status().is_drained;
+        assert_eq!(is_drained, expected, "{honest_count}, {behavior:?}: {}", describe_missing(&network));
+    }
+}
+
+#[test]
+fn second_drain_proves_the_shards_again() {
+    for (behavior, expected) in [(&Corrupt, false), (&Honest, true)] {
+        let mut network = start_drain_with_inventory(0, create_inventory(0..0));
+        set_coded_certificate(&mut network);
+        (network.add_holders(100..112, Honest))
+            .edit_announcements(|announcement| announcement.certificate_weight = ONE_CERTIFICATE_WEIGHT);
+        assert!(is_drained_after(&mut network, 30), "{}", describe_missing(&network));
+        network.behaviors.values_mut().for_each(|held| *held = OnlyDroplets(behavior));
+        network.protocol.start_drain(Vec::new());
+        assert_eq!(
+            is_drained_after(&mut network, 30),
+            expected,
+            "{behavior:?}: {}",
+            describe_missing(&network)
+        );
+    }
 }

@@ -83,6 +83,8 @@ pub struct Network {
     pub lists_repairs: bool,
     /// How long a check of samples takes.
     pub check_delay: Duration,
+    /// How long a prune waits for its worker.
+    pub prune_delay: Duration,
     /// When each check of samples with droplet hashes started.
     pub hashing_times: Vec<Duration>,
     /// The changes of the slice id that the node has requested. None ends.
@@ -103,6 +105,8 @@ pub struct Network {
     pub raw_listener: Option<u8>,
     /// The indices of those that have accepted a dial.
     pub dialed_listeners: BTreeSet<u8>,
+    /// Whether all of them announce the node's tip and its bodies, and no slice.
+    pub has_tail_on_listeners: bool,
     /// The dials that those have accepted, the connections of them that are open, and the most at any time.
     pub dial_count: u32,
     pub socket_count: usize,
@@ -122,6 +126,8 @@ pub struct Network {
     epoch_count: u64,
     pub elapsed: Duration,
     delayed_events: Vec<(Duration, Event)>,
+    /// A delayed prune, and the checks of samples that its worker runs after it.
+    delayed_jobs: Vec<(Duration, Job)>,
     known_symbols: BTreeMap<u64, BTreeSet<SymbolIndex>>,
 }
 
@@ -175,6 +181,8 @@ impl Network {
             answers_pings: false,
             lists_repairs: false,
             check_delay: Duration::ZERO,
+            prune_delay: Duration::ZERO,
+            delayed_jobs: Vec::new(),
             hashing_times: Vec::new(),
             slice_choices: Vec::new(),
             checked_slices: Vec::new(),
@@ -186,6 +194,7 @@ impl Network {
             storage_listeners: BTreeSet::new(),
             raw_listener: None,
             dialed_listeners: BTreeSet::new(),
+            has_tail_on_listeners: false,
             dial_count: 0,
             socket_count: 0,
             max_socket_count: 0,
@@ -328,6 +337,9 @@ impl Network {
         let end = self.elapsed + duration;
         while self.elapsed < end {
             let now = get_clocks(self.elapsed);
+            if self.delayed_jobs.first().is_some_and(|(due_at, _)| *due_at <= self.elapsed) {
+                std::mem::take(&mut self.delayed_jobs).into_iter().for_each(|(_, job)| self.finish_job(job));
+            }
             let due_events = self.delayed_events.extract_if(.., |(due_at, _)| *due_at <= now.monotonic);
             for event in self.events.drain(..).chain(due_events.map(|(_, event)| event)) {
                 self.protocol.handle_event(now, event);
@@ -337,16 +349,25 @@ impl Network {
                     Action::Request { connection, id, request, .. } => {
                         self.answer_request(connection, id, request)
                     }
-                    Action::Run(job) => {
-                        let outcome = self.execute_job(job);
-                        self.publish_inventory();
-                        self.events.extend(outcome.map(Event::Outcome));
+                    Action::Run(job @ Job::Prune(_)) if !self.prune_delay.is_zero() => {
+                        self.delayed_jobs.push((self.elapsed + self.prune_delay, job))
                     }
+                    Action::Run(job @ Job::CheckSamples { .. }) if !self.delayed_jobs.is_empty() => {
+                        self.delayed_jobs.push((self.elapsed, job))
+                    }
+                    Action::Run(job) => self.finish_job(job),
                     Action::Dial(SocketAddr::V4(address))
                         if let [127, 2, index, 1] = address.ip().octets()
                             && let Some(&(slice, behavior)) = self.listeners.get(&index) =>
                     {
                         let connection = add_advertised_peer(self, index, slice);
+                        if self.has_tail_on_listeners {
+                            let (tip, heights) = (self.stored.tip, self.inventory.raw_heights.clone());
+                            self.edit_announcements(|announcement| {
+                                (announcement.tip, announcement.raw_heights) = (tip, heights.clone());
+                                announcement.slice_epochs.clear();
+                            });
+                        }
                         if self.full_listeners.contains(&index) {
                             let goodbye = PeeringMessage::Goodbye("no inbound slot is free".into());
                             let message = Message::Control(Control::Peering(goodbye));
@@ -410,6 +431,12 @@ impl Network {
             self.elapsed += self.step;
         }
         self
+    }
+
+    fn finish_job(&mut self, job: Job) {
+        let outcome = self.execute_job(job);
+        self.publish_inventory();
+        self.events.extend(outcome.map(Event::Outcome));
     }
 
     fn answer_request(&mut self, connection: ConnectionId, id: RequestId, request: Request) {
@@ -478,6 +505,15 @@ impl Network {
         let get_heights = |epoch| epoch * BLOCKS_PER_EPOCH..(epoch + 1) * BLOCKS_PER_EPOCH;
         Some(match job {
             Job::LoadSymbolSize(epoch) => Outcome::SymbolSizeLoaded { epoch, result: Ok(SYMBOL_BYTES) },
+            Job::CheckSamples { epoch, origin: BlockOrigin::Raw, .. }
+                if self.pruned_epochs.contains(&epoch)
+                    && !self.inventory.raw_heights.overlaps(&get_heights(epoch)) =>
+            {
+                Outcome::SamplesChecked {
+                    epoch,
+                    result: Err(LocalError("the raw body is not stored".into())),
+                }
+            }
             Job::CheckSamples { epoch, samples, .. } => {
                 if samples.iter().any(|sample| sample.has_hashes) {
                     self.hashing_times.push(self.elapsed);

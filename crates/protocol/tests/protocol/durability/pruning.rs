@@ -247,3 +247,22 @@ fn a_holder_whose_tip_differs_from_the_held_chain_does_not_count() {
         assert_eq!(network.run_for(5).pruned_epochs, expected_epochs);
     }
 }
+
+#[test]
+fn challenge_that_a_slow_prune_overtakes_causes_no_local_error() {
+    // The proof expires after 60 s, and a second challenge starts. Its samples arrive before or after the prune.
+    for behavior in [Honest, Late(Duration::from_secs(4))] {
+        let mut network = create_raw_holder();
+        (network.answers_pings, network.prune_delay) = (true, Duration::from_secs(62));
+        network
+            .add_holders(0..6, Honest)
+            .run_for(30)
+            .behaviors
+            .values_mut()
+            .for_each(|held| *held = behavior);
+        for _ in 0..45 {
+            assert_eq!(network.run_for(1).get_status().local_error, None, "{behavior:?}");
+        }
+        assert_eq!(network.pruned_epochs, [0]);
+    }
+}

@@ -1,9 +1,13 @@
 //! Which epochs audits mark as saved, and what those marks permit.
 
-use cistern_protocol::{ConnectionId, Event, Inventory, SliceChoice};
+use std::time::Duration;
+
+use cistern_protocol::coverage::CoverageVerdict;
+use cistern_protocol::{ConnectionId, DialFailure, Event, Inventory, SliceChoice};
 
 use super::network::Behavior::*;
 use super::network::*;
+use super::visits::{add_listeners, create_raw_holder};
 
 fn create_importer(epoch_count: u64) -> Network {
     let inventory = Inventory { slice_epochs: create_set(0..epoch_count), ..Inventory::default() };
@@ -68,14 +72,54 @@ fn saved_height_ends_before_an_epoch_that_an_audit_finds_at_risk() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: saved_height outlives its holders until an audit")]
 fn saved_height_falls_within_ten_minutes_once_the_holders_have_left() {
     let mut network = create_importer(1);
     network.add_holders(0..10, Honest).protocol.request_audit(Some(0));
     assert_eq!(network.run_for(30).get_status().saved_height, Some(BLOCKS_PER_EPOCH - 1));
     network.events.extend((3..=10).map(|index| Event::Disconnected(ConnectionId(index))));
     let saved_height = network.run_for(600).get_status().saved_height;
-    assert_eq!(saved_height, None, "known issue: saved_height outlives its holders until an audit");
+    assert_eq!(saved_height, None);
+    let status = network.add_holders(10..20, Honest).run_for(1200).get_status();
+    assert_eq!((status.saved_height, status.coverage.audit_count), (Some(BLOCKS_PER_EPOCH - 1), 1));
+}
+
+/// Returns a node that has proven its only epoch among 199 holders, of which it keeps few as peers.
+fn create_pruned_holder() -> Network {
+    let mut network = create_raw_holder(1);
+    assert_eq!(add_listeners(&mut network, 1..200, Honest).run_for(60).pruned_epochs, [0]);
+    network.step = Duration::from_millis(100);
+    network
+}
+
+#[test]
+fn saved_height_falls_only_if_the_holders_that_remain_are_too_few() {
+    for dial_failure in [DialFailure::Rejected, DialFailure::ConnectTimeout] {
+        for (remaining_count, expected_height) in [(40, None), (120, Some(BLOCKS_PER_EPOCH - 1))] {
+            let mut network = create_pruned_holder();
+            network.dial_failure = Some(dial_failure);
+            network.listeners.retain(|&index, _| index < remaining_count);
+            let connections = network.behaviors.keys().skip(1);
+            network.events.extend(connections.map(|&connection| Event::Disconnected(connection)));
+            let status = network.run_for(600).get_status();
+            let actual = (status.saved_height, status.coverage.coverage_alarm);
+            assert_eq!(actual, (expected_height, None), "{dial_failure:?}, {remaining_count}");
+        }
+    }
+}
+
+#[test]
+fn saved_height_falls_after_a_restart_among_departed_holders() {
+    let mut network = create_pruned_holder();
+    network.dial_failure = Some(DialFailure::Rejected);
+    network.listeners.retain(|&index, _| index < 20);
+    assert_eq!(network.restart_node().run_for(600).get_status().saved_height, None);
+}
+
+#[test]
+fn node_among_stable_holders_does_not_count_them_again() {
+    let mut network = create_pruned_holder();
+    let dial_count = network.dial_count;
+    assert!(network.run_for(600).dial_count <= dial_count + 20, "{dial_count}, {}", network.dial_count);
 }
 
 #[test]
@@ -98,4 +142,28 @@ fn provisional_slices_are_discarded_only_if_a_recent_audit_finds_their_epochs_sa
             vec![true; is_discard_expected.into()]
         );
     }
+}
+
+#[test]
+fn audit_lowers_the_saved_height_of_an_archive_also_beyond_its_restart_without_the_files() {
+    let epochs = create_set(0..1);
+    let inventory =
+        Inventory { archived_epochs: epochs.clone(), saved_epochs: epochs, ..create_inventory(0..2) };
+    let mut network = Network::new(1, inventory);
+    network.answers_pings = true;
+    network.add_holders(0..2, Honest).protocol.request_audit(Some(0));
+    assert_eq!(network.run_for(70).get_status().saved_height, None);
+    (network.inventory.archived_epochs, network.inventory.raw_heights) = Default::default();
+    let status = network.restart_node().run_for(1).get_status();
+    assert_eq!((status.saved_height, status.coverage.coverage_verdict), (None, CoverageVerdict::AtRisk));
+}
+
+#[test]
+#[should_panic(expected = "known issue: saved_height_outlives_holders")]
+fn saved_height_falls_after_a_loss_that_spares_the_dialed_holders() {
+    let mut network = create_pruned_holder();
+    // The open connections stay, and no dial ends.
+    network.listeners.clear();
+    let saved_height = network.run_for(600).get_status().saved_height;
+    assert_eq!(saved_height, None, "known issue: saved_height_outlives_holders");
 }

@@ -11,9 +11,9 @@ use crate::durability::challenge::is_current;
 use crate::durability::coverage::schedule::AuditKind;
 use crate::fetch::Peer;
 use crate::peers::{EXTRA_SOCKET_COUNT, Peering, TourProgress, VisitNeeds, VisitState};
-use crate::saved_rule::{Holder, get_checked_holder_count};
+use crate::saved_rule::{Holder, Response, get_checked_holder_count};
 use crate::state::fetcher::Fetcher;
-use crate::state::holders::describe_claim;
+use crate::state::holders::{create_branch_filter, describe_claim};
 use crate::state::node::NodeState;
 use crate::wire::ids::{ConnectionId, PeerKey};
 
@@ -28,6 +28,11 @@ pub(super) struct AuditVisits {
     closed_keys: BTreeSet<PeerKey>,
     /// Those of them that announced the epoch.
     claims: BTreeMap<PeerKey, Holder>,
+    /// The candidates that are due for a further visit, and the number of passed ones when they became so.
+    repeated_keys: BTreeSet<PeerKey>,
+    repeated_passed_count: usize,
+    /// How often that has happened.
+    pub(super) repeat_count: usize,
     /// The outbound peers that offer unsaved epochs which the node lacks. Any of them may have the only raw copy.
     raw_sources: BTreeSet<ConnectionId>,
     /// Whether a candidate keeps its socket for a sample.
@@ -59,6 +64,10 @@ impl Audit {
         // The symbols of further holders then make the remaining samples verifiable.
         let is_stalled = (!self.is_selection_due || node.get_time() >= self.progress_at + QUIET_TIME / 2)
             && self.count_live_attempts(node, fetcher, 1) == 0;
+        let is_limited = self.request_count >= self.get_max_request_count(node);
+        if (is_stalled || is_limited) && self.needs_repeated_visits(node, peering, fetcher) {
+            self.repeat_visits(peering);
+        }
         let timeout = self.get_sample_timeout(node);
         let mut states = BTreeMap::from_iter(self.candidates.iter().filter_map(|candidate| {
             let peer = fetcher.peers.get(candidate.connection)?;
@@ -70,6 +79,9 @@ impl Audit {
                 _ if is_response_due => Some((candidate.connection, VisitState::Held)),
                 true if is_request_due && !is_stalled => Some((candidate.connection, VisitState::Held)),
                 true => None,
+                false if !is_stalled && self.visits.repeated_keys.contains(&candidate.key) => {
+                    Some((candidate.connection, VisitState::Held))
+                }
                 false => Some((candidate.connection, VisitState::Finished)),
             }
         }));
@@ -87,6 +99,49 @@ impl Audit {
             needs_dials: unsampled.count() < max_holder_count
                 && self.candidates.len().max(self.request_count) < get_size_limit(node),
         }
+    }
+
+    /// The symbols that make the remaining samples verifiable are with the holders whose visits have ended.
+    fn needs_repeated_visits(&self, node: &NodeState, peering: &Peering, fetcher: &Fetcher) -> bool {
+        self.visits.repeated_passed_count < self.count_passed_candidates()
+            && !self.visits.closed_keys.is_empty()
+            && !self.has_unvisited_peer(peering, fetcher)
+            && self.needs_further_samples(node, peering, fetcher)
+    }
+
+    /// Whether the verdict depends on holders that were never asked for a sample, and a request may follow.
+    pub(super) fn needs_further_samples(
+        &self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
+    ) -> bool {
+        if self.request_count >= get_size_limit(node) {
+            return false;
+        }
+        let unasked = self.candidates.iter().filter(|candidate| {
+            (candidate.state, candidate.sample, candidate.busy_count) == (SampleState::Pending, None, 0)
+                && !self.passed_slices.contains(&candidate.holder.slice)
+        });
+        let (tallies, _) = self.count_holders(node, peering, fetcher, |_| Response::Verified);
+        let missing_count =
+            tallies.get(&self.epoch).map_or(0, |tally| -tally.get_margin(&node.config.coding));
+        (1..=unasked.count() as i64).contains(&missing_count)
+    }
+
+    fn count_passed_candidates(&self) -> usize {
+        self.candidates.iter().filter(|candidate| candidate.state == SampleState::Passed).count()
+    }
+
+    fn repeat_visits(&mut self, peering: &mut Peering) {
+        self.visits.repeated_passed_count = self.count_passed_candidates();
+        let visits = &mut self.visits;
+        visits.repeat_count += 1;
+        let responsive = (self.candidates.iter())
+            .filter(|candidate| candidate.state != SampleState::Failed && candidate.busy_count == 0);
+        let keys = responsive.map(|candidate| candidate.key);
+        visits.repeated_keys = keys.filter(|key| visits.closed_keys.remove(key)).collect();
+        peering.repeat_visits(&visits.repeated_keys);
     }
 
     fn needs_sample(&self, candidate: &Candidate, peer: &Peer) -> bool {
@@ -127,6 +182,7 @@ impl Audit {
         let mut is_refilling = progress.is_waiting_for_socket && visits.is_holding_candidate;
         for (_, peer) in fetcher.peers.iter_listed(&progress.closed_connections) {
             visits.closed_keys.insert(peer.info.key);
+            visits.repeated_keys.remove(&peer.info.key);
             if peer.has_durable_slice(self.epoch) {
                 visits.claims.insert(peer.info.key, describe_claim(peering, peer));
             }
@@ -146,8 +202,18 @@ impl Audit {
     pub(super) fn update_candidates(&mut self, node: &NodeState, peering: &Peering, fetcher: &Fetcher) {
         let peers = fetcher.peers.iter().filter(|(_, peer)| self.keys.contains(&peer.info.key));
         let peers = BTreeMap::from_iter(peers.map(|(connection, peer)| (peer.info.key, (connection, peer))));
+        let may_be_abandoned = create_branch_filter(node, fetcher);
         for candidate in &mut self.candidates {
             let Some(&(connection, peer)) = peers.get(&candidate.key) else { continue };
+            candidate.may_be_abandoned =
+                peer.is_conflicting() || candidate.may_be_abandoned && may_be_abandoned(peer);
+            // A repeated visit declares nothing but its hello until its announcement has arrived.
+            if !peer.is_temporary
+                && peer.info.slice == candidate.holder.slice
+                && !peering.is_permanent(candidate.key)
+            {
+                continue;
+            }
             if !is_current(peer, &candidate.holder) {
                 candidate.seen_at = None;
             } else if peer.has_durable_slice(self.epoch)
@@ -173,7 +239,9 @@ impl Audit {
         unannounced.any(|(_, peer)| !self.keys.contains(&peer.info.key))
             || peering.iter_undialed_records().any(|record| {
                 !self.visits.closed_keys.contains(&record.key)
-                    && (!self.keys.contains(&record.key) || interrupted_keys.contains(&record.key))
+                    && (!self.keys.contains(&record.key)
+                        || interrupted_keys.contains(&record.key)
+                        || self.visits.repeated_keys.contains(&record.key))
             })
     }
 }

@@ -3,6 +3,7 @@
 use cistern_code::certificates::{BundleRoot, HeightMask, get_interval_heights};
 use rand::RngExt;
 
+use super::backoff::Backoff;
 use super::fetch::ShardFetch;
 use super::{Purpose, Shards, is_archived};
 use crate::history::certificates::{create_need, draw_peers};
@@ -64,6 +65,7 @@ impl Shards {
                 self.audit.intervals.insert(fetch.interval..fetch.interval + 1)
             }
             Purpose::Prune => self.tour_backoff.record_failure(node.get_time()),
+            Purpose::Drain => self.drain_backoff.record_failure(node.get_time()),
             Purpose::Archive => {}
         }
         false
@@ -108,6 +110,26 @@ impl Shards {
                     }
                 }
             }
+            Purpose::Drain => {
+                let heights = fetch.needed_heights
+                    - responses.find_saved_own_heights(
+                        node,
+                        peering,
+                        fetcher,
+                        interval,
+                        get_held_roots(fetch),
+                    );
+                let heights = responses.find_unsaved_heights(node, peering, fetcher, interval, heights);
+                if heights.is_empty() {
+                    self.drained_intervals.remove(interval..interval + 1);
+                    self.proven_intervals.insert(interval..interval + 1);
+                    self.drain_backoff = Backoff::default();
+                } else {
+                    let mut bundles = select_bundles(fetch, heights, HeightMask::default());
+                    bundles.retain(|(root, _)| !get_held_roots(fetch).contains(root));
+                    fetch.decode_bundles(fetcher, actions, bundles)
+                }
+            }
             Purpose::Audit if find_unsupported_heights(node, peering, fetcher, fetch).is_empty() => {
                 self.audit.intervals.remove(interval..interval + 1)
             }
@@ -139,7 +161,7 @@ impl Shards {
             }
             // Peers that agree on one bundle have no certificate that would change it.
             Purpose::Prune if fetch.responses.groups.len() > 1 => heights = !HeightMask::default(),
-            Purpose::Prune | Purpose::Archive | Purpose::Verify => return,
+            Purpose::Prune | Purpose::Archive | Purpose::Drain | Purpose::Verify => return,
             Purpose::Read | Purpose::Adopt => {}
         }
         let holders = fetch.responses.list_raw_holders(|raw_heights| raw_heights.overlaps(heights));

@@ -57,6 +57,8 @@ enum Purpose {
     Read,
     /// An archive is to be deleted.
     Archive,
+    /// The node's shard is to be deleted.
+    Drain,
     /// The node checks that its shard is still of use.
     Audit,
     /// The raw certificates exceed the cap.
@@ -67,17 +69,24 @@ enum Purpose {
     Verify,
 }
 
-const PURPOSES: [Purpose; 6] =
-    [Purpose::Read, Purpose::Archive, Purpose::Audit, Purpose::Prune, Purpose::Adopt, Purpose::Verify];
+const PURPOSES: [Purpose; 7] = [
+    Purpose::Read,
+    Purpose::Archive,
+    Purpose::Drain,
+    Purpose::Audit,
+    Purpose::Prune,
+    Purpose::Adopt,
+    Purpose::Verify,
+];
 
 impl Purpose {
     /// Whether it needs the response of every peer, and not only 64 shards.
     fn counts_holders(self) -> bool {
-        matches!(self, Self::Archive | Self::Audit | Self::Prune)
+        self == Self::Audit || self.permits_deletion()
     }
 
     fn permits_deletion(self) -> bool {
-        matches!(self, Self::Archive | Self::Prune)
+        matches!(self, Self::Archive | Self::Drain | Self::Prune)
     }
 }
 
@@ -97,6 +106,9 @@ pub(super) struct Shards {
     pub(super) claimed_intervals: BTreeSet<u64>,
     /// The heights of an archive's certificates that are not yet known to be saved, by interval.
     pub(super) archived_heights: BTreeMap<u64, HeightMask>,
+    /// The intervals whose pruned certificates a leaving node must find saved, and those for which it just has.
+    pub(super) drained_intervals: RangeSet<u64>,
+    pub(super) proven_intervals: RangeSet<u64>,
     /// The number of audits of epochs that have started.
     pub(super) audit_count: u64,
     /// The most bytes that the certificates of a fetched interval have.
@@ -116,6 +128,8 @@ pub(super) struct Shards {
     cursors: [Cursor; PURPOSES.len()],
     /// Delays the next proof by visits after one has failed, on a node that cannot keep the connections instead.
     tour_backoff: Backoff,
+    /// Delays the next proof of one of `drained_intervals` after one has failed.
+    drain_backoff: Backoff,
     cache: RecoveryCache,
     offers: Offers,
     audit: ShardAudit,
@@ -132,6 +146,11 @@ impl Shards {
     pub(super) fn is_read_pending(&self, node: &NodeState, interval: u64) -> bool {
         self.is_needed(node, Purpose::Read, interval)
             && self.read_failure_times.get(&interval).is_none_or(|&time| node.get_time() < time + DIAL_TIME)
+    }
+
+    pub(super) fn end_drain_proofs(&mut self) {
+        (self.drained_intervals, self.proven_intervals, self.drain_backoff) = Default::default();
+        self.fetches.retain(|fetch| fetch.purpose != Purpose::Drain);
     }
 
     pub(super) fn get_cached_heights(&self, interval: u64) -> HeightMask {
@@ -310,6 +329,7 @@ impl Shards {
         let is_read = self.read_intervals.contains(&interval);
         match purpose {
             Purpose::Archive => self.archived_heights.get(&interval).copied().unwrap_or_default(),
+            Purpose::Drain if self.drained_intervals.contains(&interval) => summary.get_pruned_heights(),
             _ if !has_all_headers(node, interval) => HeightMask::default(),
             Purpose::Read if is_read && self.claimed_intervals.contains(&interval) => {
                 !(summary.raw_heights | cached_heights)
@@ -393,7 +413,7 @@ impl Shards {
         count_fetches(purpose) == 0
             || match purpose {
                 Purpose::Read => count_fetches(purpose) < max_count.min(MAX_READ_COUNT),
-                Purpose::Archive | Purpose::Prune | Purpose::Adopt | Purpose::Verify
+                Purpose::Archive | Purpose::Drain | Purpose::Prune | Purpose::Adopt | Purpose::Verify
                     if self.cursors[purpose as usize].has_failed =>
                 {
                     false
@@ -431,6 +451,8 @@ impl Shards {
         let needs_fetch = |interval| self.needs_fetch(node, purpose, interval);
         match purpose {
             Purpose::Read => self.find_interval(node, purpose, &self.read_intervals),
+            Purpose::Drain => (self.find_interval(node, purpose, &self.drained_intervals))
+                .filter(|_| self.drain_backoff.has_elapsed(node.get_time())),
             Purpose::Audit => self.find_interval(node, purpose, &self.audit.intervals),
             Purpose::Prune => self
                 .find_prunable_interval(node)
@@ -458,8 +480,8 @@ impl Shards {
     ) {
         check_dialability(node, peering, fetcher);
         // Only a sample from within the archive can be verified.
-        let is_sampled =
-            purpose == Purpose::Archive || purpose == Purpose::Audit && is_archived(node, interval);
+        let is_sampled = matches!(purpose, Purpose::Archive | Purpose::Drain)
+            || purpose == Purpose::Audit && is_archived(node, interval);
         let sample_offset = (is_sampled.then(|| self.get_needed_heights(node, purpose, interval)))
             .and_then(|heights| heights.find_next_height(fetcher.rng.random::<u8>().into()))
             .map(|offset| offset as u8);

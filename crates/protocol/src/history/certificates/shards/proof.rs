@@ -15,7 +15,8 @@ use crate::peers::Peering;
 use crate::saved_rule::{Holder, Response, Tally, Verdict};
 use crate::state::fetcher::Fetcher;
 use crate::state::holders::{
-    VerifiedHolders, describe_claim, describe_record, is_dialable, iter_reached_holders, list_holders,
+    VerifiedHolders, create_branch_filter, describe_claim, describe_record, is_dialable,
+    iter_reached_holders, list_holders,
 };
 use crate::state::node::NodeState;
 use crate::wire::certificate_job::BundleRetention;
@@ -40,9 +41,10 @@ impl Witness {
         interval: u64,
         connection: ConnectionId,
         peer: &Peer,
+        may_be_abandoned: bool,
     ) -> Option<Self> {
         (is_witness(node, peer, interval) && is_dialable(peering, peer)).then(|| {
-            let response = if peer.is_provisional() || peer.is_comparing_branch() {
+            let response = if peer.is_provisional() || may_be_abandoned {
                 Response::Unconfirmed
             } else {
                 Response::Verified
@@ -85,8 +87,10 @@ impl<'a> Witnesses<'a> {
         fetcher: &Fetcher,
         interval: u64,
     ) -> Self {
-        let witnesses = (fetcher.peers.iter())
-            .filter_map(|(connection, peer)| Witness::from_peer(node, peering, interval, connection, peer));
+        let may_be_abandoned = create_branch_filter(node, fetcher);
+        let witnesses = fetcher.peers.iter().filter_map(|(connection, peer)| {
+            Witness::from_peer(node, peering, interval, connection, peer, may_be_abandoned(peer))
+        });
         let epoch = node.local.find_epoch(get_interval_heights(interval).start);
         Self { node, peering, epoch, witnesses: witnesses.collect(), absent_witnesses: Vec::new() }
     }
@@ -159,6 +163,17 @@ impl ShardGroup {
     fn count_distinct_holders(&self) -> usize {
         BTreeSet::from_iter(self.iter_counted_indices()).len()
     }
+
+    /// The distinct shards that leave enough if any 40% of the holders are lost.
+    fn count_required_shards(&self) -> usize {
+        DATA_SHARD_COUNT + self.iter_counted_indices().count() * 2 / 5
+    }
+
+    fn is_saved(&self, witnesses: &Witnesses, min_shard_count: usize) -> bool {
+        let sources = self.list_sources();
+        self.count_distinct_holders() >= min_shard_count
+            && witnesses.are_holders_sufficient(|source| sources.contains(&source))
+    }
 }
 
 impl Responses {
@@ -183,12 +198,30 @@ impl Responses {
     /// The groups whose holders suffice, and keep enough distinct shards if any 40% of them are lost.
     fn list_saved_groups(&self, witnesses: &Witnesses) -> Vec<(BundleRoot, &ShardGroup)> {
         let mut groups = self.list_groups();
-        groups.retain(|(_, group)| {
-            let sources = group.list_sources();
-            group.count_distinct_holders() >= DATA_SHARD_COUNT + group.iter_counted_indices().count() * 2 / 5
-                && witnesses.are_holders_sufficient(|source| sources.contains(&source))
-        });
+        groups.retain(|(_, group)| group.is_saved(witnesses, group.count_required_shards()));
         groups
+    }
+
+    /// The heights of the saved bundles that have `held_roots`. They need no decoding: under a true root all shards are
+    /// true, and under a false one the node's own is of no use.
+    ///
+    /// A `min_saved_slices` too low for the loss of 40% gives up that margin for shards as it does for slices.
+    pub(super) fn find_saved_own_heights(
+        &self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
+        interval: u64,
+        held_roots: &[BundleRoot],
+    ) -> HeightMask {
+        let witnesses = self.list_witnesses(node, peering, fetcher, interval);
+        let min_slice_count = node.config.coding.min_saved_slices as usize;
+        let is_saved = |group: &&ShardGroup| match min_slice_count * 3 / 5 >= DATA_SHARD_COUNT {
+            true => group.is_saved(&witnesses, group.count_required_shards()),
+            false => group.is_saved(&witnesses, min_slice_count.min(DATA_SHARD_COUNT)),
+        };
+        let groups = held_roots.iter().filter_map(|root| self.groups.get(root));
+        groups.filter(is_saved).fold(HeightMask::default(), |mask, group| mask | group.heights)
     }
 
     /// Returns the first saved bundle that replaces a raw certificate. If the network would then depend on too many

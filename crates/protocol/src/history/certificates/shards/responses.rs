@@ -176,9 +176,11 @@ impl Responses {
         interval: u64,
         connection: ConnectionId,
         peer: &Peer,
+        may_be_abandoned: bool,
     ) {
         self.visit_count += 1;
-        if let Some(witness) = Witness::from_peer(node, peering, interval, connection, peer) {
+        if let Some(witness) = Witness::from_peer(node, peering, interval, connection, peer, may_be_abandoned)
+        {
             self.add_visited_witness(node.get_time(), witness);
         }
     }

@@ -12,7 +12,7 @@ use crate::fetch::Peer;
 use crate::peers::{EXTRA_SOCKET_COUNT, Peering, TourProgress, VisitNeeds, VisitState};
 use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
-use crate::state::holders::MAX_CHALLENGE_DURATION;
+use crate::state::holders::{MAX_CHALLENGE_DURATION, create_branch_filter};
 use crate::state::node::NodeState;
 use crate::wire::event::Actions;
 use crate::wire::ids::ConnectionId;
@@ -32,12 +32,12 @@ impl Shards {
     }
 
     /// Whether the same peers must be asked many times: for many intervals, until their certificates agree after a
-    /// failed proof, or for the first proof after an import or a join, which an audit accompanies.
+    /// failed proof, for the first proof after an import or a join, which an audit accompanies, or for a drain.
     pub(in crate::history::certificates) fn has_backlog(&self, node: &NodeState) -> bool {
         if !node.config.has_sockets_for_holders() {
             return false;
         }
-        if self.is_pruning && self.needs_standing_proof(node) {
+        if self.is_pruning && self.needs_standing_proof(node) || !self.drained_intervals.is_empty() {
             return true;
         }
         let count_intervals =
@@ -100,11 +100,14 @@ impl Shards {
         &mut self,
         node: &NodeState,
         peering: &mut Peering,
+        fetcher: &Fetcher,
         connection: ConnectionId,
         peer: &Peer,
     ) {
-        let describe_witness =
-            |peering: &Peering, interval| Witness::from_peer(node, peering, interval, connection, peer);
+        let describe_witness = |peering: &Peering, interval| {
+            let may_be_abandoned = create_branch_filter(node, fetcher)(peer);
+            Witness::from_peer(node, peering, interval, connection, peer, may_be_abandoned)
+        };
         let is_silent = (peer.is_suspect() || !peer.is_idle())
             && self
                 .find_fetched_interval(node)
@@ -147,6 +150,7 @@ impl Shards {
         fetcher: &Fetcher,
         progress: &TourProgress,
     ) {
+        let may_be_abandoned = create_branch_filter(node, fetcher);
         for fetch in &mut self.fetches {
             // A proof that has missed some holders must fail, since only the next one asks them again.
             let is_advancing =
@@ -155,7 +159,14 @@ impl Shards {
                 fetch.restart_timeout(node.get_time());
             }
             for (connection, peer) in fetcher.peers.iter_listed(&progress.closed_connections) {
-                fetch.responses.record_visit(node, peering, fetch.interval, connection, peer);
+                fetch.responses.record_visit(
+                    node,
+                    peering,
+                    fetch.interval,
+                    connection,
+                    peer,
+                    may_be_abandoned(peer),
+                );
             }
         }
     }
