@@ -84,6 +84,8 @@ pub(crate) struct Coverage {
     coded_tallies: Tallies,
     /// The low tallies of the latest audit or census, and its kind.
     alarm: Option<(Tallies, AuditKind)>,
+    /// The epoch of the latest audit and its tally, if it is raw here and was not saved. It outlasts a restart.
+    raw_tally: Option<(u64, Tally)>,
     /// The content of the last `Job::SaveCoverageAlarm`.
     stored_alarm: Vec<u8>,
     is_limited_by_subnet_cap: bool,
@@ -96,7 +98,9 @@ pub(crate) struct Coverage {
 impl Coverage {
     pub(crate) fn new(node: &NodeState, fetcher: &mut Fetcher, stored_alarm: Vec<u8>) -> Self {
         let mut schedule = AuditSchedule::new(node, fetcher);
-        let alarm = StoredAlarm::decode(&stored_alarm).map(|alarm| {
+        let alarm = StoredAlarm::decode(&stored_alarm);
+        let raw_tally = alarm.as_ref().and_then(|alarm| alarm.raw_tally);
+        let alarm = alarm.map(|alarm| {
             schedule.restore_alarm(node, fetcher, alarm.is_shortfall_persistent);
             (alarm.get_tallies(), alarm.kind)
         });
@@ -114,6 +118,7 @@ impl Coverage {
             result: None,
             coded_tallies: Tallies::new(),
             alarm,
+            raw_tally,
             stored_alarm,
             is_limited_by_subnet_cap: false,
             audited_epoch_count: 0,
@@ -476,7 +481,7 @@ impl Coverage {
             tracing::info!(epoch, busy_holder_count, "most holders did not answer an audit");
             // Loaded holders refuse a background audit, so it shows nothing.
             if kind == AuditKind::Sampling && !audit.is_background {
-                self.set_result(result, coded_tallies);
+                self.set_result(node, result, coded_tallies);
                 self.report_unanswered_audit(node, fetcher, audit);
             }
             return;
@@ -550,13 +555,20 @@ impl Coverage {
                     is_shortfall_persistent,
                 );
             }
-            self.set_result(result, coded_tallies);
+            self.set_result(node, result, coded_tallies);
             self.report_persistent_shortfall(node);
         }
         self.publish_alarm(node, had_alarm);
     }
 
-    fn set_result(&mut self, result: AuditResult, coded_tallies: Tallies) {
+    fn set_result(&mut self, node: &NodeState, result: AuditResult, coded_tallies: Tallies) {
+        let epoch = result.summary.epoch;
+        self.raw_tally = (result.tallies.get(&epoch))
+            .filter(|tally| {
+                !coded_tallies.contains_key(&epoch)
+                    && tally.get_verdict(&node.config.coding) != Verdict::Saved
+            })
+            .map(|&tally| (epoch, tally));
         (self.result, self.coded_tallies, self.was_interrupted) =
             (Some(Arc::new(result)), coded_tallies, false);
     }
@@ -589,13 +601,14 @@ impl Coverage {
 
     fn save_alarm(&mut self, node: &NodeState, actions: &mut Actions) {
         // A reader audits only on request, so its alarm would never end.
-        let alarm = self
-            .alarm
-            .as_ref()
-            .filter(|(tallies, _)| !tallies.is_empty() && node.config.role != Role::Reader);
+        let alarm = self.alarm.as_ref().filter(|(tallies, _)| {
+            (!tallies.is_empty() || self.raw_tally.is_some()) && node.config.role != Role::Reader
+        });
         let is_persistent = self.schedule.is_shortfall_persistent();
         let bytes = alarm.map_or_else(Vec::new, |(tallies, kind)| {
-            StoredAlarm::new(tallies, *kind, is_persistent).encode()
+            let mut alarm = StoredAlarm::new(tallies, *kind, is_persistent);
+            alarm.raw_tally = self.raw_tally;
+            alarm.encode()
         });
         if bytes != self.stored_alarm {
             self.stored_alarm = bytes.clone();
@@ -699,6 +712,8 @@ impl Coverage {
         let alarm_tally = self.alarm.as_ref().and_then(|(tallies, _)| find_lowest_coded(node, tallies));
         // Where every epoch is raw, the audited one shows whether the network could save it.
         let audited_tally = self.result.as_ref().and_then(|result| result.tallies.get(&result.summary.epoch));
+        let restored_tally = self.raw_tally.filter(|(epoch, _)| list_retained_epochs(node).contains(epoch));
+        let audited_tally = audited_tally.copied().or(restored_tally.map(|(_, tally)| tally));
         let tallies =
             [alarm_tally, self.find_lowest_epoch(node)].into_iter().flatten().map(|(_, tally)| tally);
         let get_verdict = |tally: Tally| tally.get_verdict(&node.config.coding);
@@ -706,7 +721,7 @@ impl Coverage {
         let verdict = tallies
             .map(get_verdict)
             .reduce(|alarm, latest| if alarm == Verdict::Saved { latest } else { alarm });
-        match verdict.or(audited_tally.copied().map(get_verdict)) {
+        match verdict.or(audited_tally.map(get_verdict)) {
             Some(Verdict::Saved) if self.is_result_current(node) => CoverageVerdict::Safe,
             Some(Verdict::NotSaved) => CoverageVerdict::AtRisk,
             Some(Verdict::Unknown) if self.schedule.is_shortfall_persistent() => CoverageVerdict::AtRisk,

@@ -11,12 +11,15 @@ use crate::saved_rule::Tally;
 /// Peers' announcements decide how many runs of epochs an alarm has. Only this many, the least covered, are stored.
 const MAX_RUN_COUNT: usize = 256;
 
-/// The content of `Job::SaveCoverageAlarm`, in postcard. That is empty if there is no alarm.
+/// The content of `Job::SaveCoverageAlarm`, in postcard. That is empty if there is no alarm and no `raw_tally`.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct StoredAlarm {
     runs: Vec<(Range<u64>, Tally)>,
     pub(super) kind: AuditKind,
     pub(super) is_shortfall_persistent: bool,
+    /// The audited epoch, if it is raw here and was not saved. It follows the other fields, and earlier releases ignore it.
+    #[serde(skip)]
+    pub(super) raw_tally: Option<(u64, Tally)>,
 }
 
 impl StoredAlarm {
@@ -24,15 +27,16 @@ impl StoredAlarm {
         let mut runs = Vec::from_iter(tallies.clone());
         runs.sort_by_key(|(_, tally)| (tally.verified_count, tally.claimed_count));
         runs.truncate(MAX_RUN_COUNT);
-        Self { runs, kind, is_shortfall_persistent }
+        Self { runs, kind, is_shortfall_persistent, raw_tally: None }
     }
 
     pub(super) fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes).ok()
+        let (alarm, rest) = postcard::take_from_bytes(bytes).ok()?;
+        Some(Self { raw_tally: postcard::from_bytes(rest).ok().flatten(), ..alarm })
     }
 
     pub(super) fn encode(&self) -> Vec<u8> {
-        postcard::to_vec(self).expect("integers always serialize")
+        postcard::to_vec(&(self, self.raw_tally)).expect("integers always serialize")
     }
 
     pub(super) fn get_tallies(&self) -> Tallies {

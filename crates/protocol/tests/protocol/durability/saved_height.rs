@@ -167,3 +167,16 @@ fn saved_height_falls_after_a_loss_that_spares_the_dialed_holders() {
     let saved_height = network.run_for(600).get_status().saved_height;
     assert_eq!(saved_height, None, "known issue: saved_height_outlives_holders");
 }
+
+#[test]
+fn risk_of_raw_epochs_outlasts_a_restart_until_they_are_pruned() {
+    let mut network = Network::new(1, create_inventory(0..2));
+    network.answers_pings = true;
+    network.add_holders(0..2, Honest).protocol.request_audit(Some(0));
+    assert_eq!(network.run_for(70).get_status().coverage.coverage_verdict, CoverageVerdict::AtRisk);
+    let coverage = network.restart_node().run_for(1).get_status().coverage;
+    assert_eq!((coverage.coverage_verdict, coverage.coverage_alarm), (CoverageVerdict::AtRisk, None));
+    let coverage = network.add_holders(2..12, Honest).run_for(30).get_status().coverage;
+    assert_eq!(network.pruned_epochs, [0]);
+    assert_eq!((coverage.coverage_verdict, coverage.coverage_alarm), (CoverageVerdict::NotChecked, None));
+}
