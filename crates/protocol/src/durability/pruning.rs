@@ -23,8 +23,11 @@ impl Pruner {
         let is_needed = |epoch| streams.is_epoch_awaited(local, epoch) || streams.is_epoch_next(local, epoch);
         if !self.is_job_running
             && node.get_time() >= self.retry_at
-            && let Some(epoch) =
-                local.get_raw_epochs().iter().cloned().flatten().find(|&epoch| !is_needed(epoch))
+            && let Some(epoch) = local
+                .get_raw_epochs()
+                .union(&local.list_lost_epochs())
+                .flatten()
+                .find(|&epoch| !is_needed(epoch))
         {
             self.is_job_running = true;
             actions.run_job(Job::Discard(epoch));

@@ -8,6 +8,7 @@ use rangemap::RangeSet;
 
 use super::certificates::LocalCertificates;
 use super::config::Role;
+use crate::ranges::subtract_ranges;
 use crate::wire::job::Inventory;
 use crate::wire::message::{MAX_NEW_BLOCK_COUNT, Tip};
 
@@ -24,7 +25,8 @@ pub(crate) struct LocalChain {
     inventory: Inventory,
     /// The sealed epochs of which every raw body is stored.
     complete_raw_epochs: RangeSet<u64>,
-    /// The sealed epochs of which at least one raw body is stored or lost. A lost one is thus fetched again or proven.
+    /// The sealed epochs of which at least one raw body is stored, and as many lost ones as the disk has room for. Those
+    /// are thus fetched again or proven.
     raw_epochs: RangeSet<u64>,
     /// The heights whose epochs the node fetches for its store.
     pub(crate) sync_heights: Range<u64>,
@@ -79,14 +81,27 @@ impl LocalChain {
     }
 
     fn index_raw_epochs(&mut self) {
-        self.raw_epochs.clear();
-        for heights in self.inventory.raw_heights.iter().chain(self.inventory.lost_heights.iter()) {
-            let overlapping = self.find_epoch(heights.start)..self.count_epochs_starting_below(heights.end);
-            if !overlapping.is_empty() {
-                self.raw_epochs.insert(overlapping);
-            }
-        }
+        self.raw_epochs = self.list_overlapping_epochs(&self.inventory.raw_heights);
         self.complete_raw_epochs = self.iter_contained_epochs(&self.inventory.raw_heights).collect();
+        let lost_epochs = subtract_ranges(&self.list_lost_epochs(), &self.raw_epochs);
+        // A partly raw epoch is completed even within the disk reserve.
+        let max_count = (self.inventory.spare_epoch_count).map_or(usize::MAX, |count| {
+            (count as usize).saturating_sub(self.iter_partial_raw_epochs().count())
+        });
+        self.raw_epochs
+            .extend(lost_epochs.into_iter().flatten().take(max_count).map(|epoch| epoch..epoch + 1));
+    }
+
+    /// The sealed epochs with a body that damage has removed.
+    pub(crate) fn list_lost_epochs(&self) -> RangeSet<u64> {
+        self.list_overlapping_epochs(&self.inventory.lost_heights)
+    }
+
+    fn list_overlapping_epochs(&self, heights: &RangeSet<u64>) -> RangeSet<u64> {
+        let find_epochs = |heights: &Range<u64>| {
+            self.find_epoch(heights.start)..self.count_epochs_starting_below(heights.end)
+        };
+        heights.iter().map(find_epochs).filter(|epochs| !epochs.is_empty()).collect()
     }
 
     fn count_epochs_starting_below(&self, height: u64) -> u64 {

@@ -83,3 +83,22 @@ fn safe_audit_of_another_epoch_neither_releases_a_lost_log_nor_prevents_its_proo
     assert!(network.run_for(10).inventory.lost_heights.is_empty());
     assert_eq!(network.opened_epochs, [20]);
 }
+
+#[test]
+fn lost_logs_are_fetched_only_outside_the_disk_reserve() {
+    const EPOCH_COUNT: u64 = 14;
+    let inventory = Inventory {
+        slice_epochs: create_set(0..EPOCH_COUNT),
+        lost_heights: create_set(0..EPOCH_COUNT * BLOCKS_PER_EPOCH),
+        spare_epoch_count: Some(3),
+        ..Inventory::default()
+    };
+    let mut network = Network::new(EPOCH_COUNT, inventory);
+    (network.answers_pings, network.is_disk_limited) = (true, true);
+    let count_bodies =
+        |network: &mut Network| network.inventory.raw_heights.iter().cloned().flatten().count() as u64;
+    assert_eq!(count_bodies(network.add_raw_holders(0..1, Honest).run_for(20)), 3 * BLOCKS_PER_EPOCH);
+    network.inventory.spare_epoch_count = None;
+    network.publish_inventory();
+    assert!(network.run_for(20).inventory.lost_heights.is_empty());
+}
