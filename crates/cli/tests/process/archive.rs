@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::net::TcpListener;
 
+use cistern_ledger::CodingParameters;
 use rustix::process::Signal;
 
 use crate::support::*;
@@ -139,4 +140,36 @@ fn api_names_the_cause_while_an_archive_waits_for_the_headers_of_its_pin() {
     assert_eq!(peer.post_blocks(workspace.chain.encode_records(0..150)).0, 200);
     wait_until(|| process.read_log().contains("node started").then_some(()));
     run_expecting(&mut workspace.create_command(&format!("{status} --json")), 0, "");
+}
+
+/// A body spans seven symbols, and copied slices are hashed symbol by symbol.
+#[test]
+fn proof_of_copied_slices_reads_no_whole_body_for_a_symbol() {
+    let coding = CodingParameters {
+        epoch_bytes: 10 << 20,
+        slice_count: 200,
+        min_saved_slices: 3,
+        ..Default::default()
+    };
+    let workspace = Workspace::from_chain(TestChain::with_coding(0, 170, coding));
+    workspace.write_file("blocks", workspace.chain.encode_records(0..170));
+    let key =
+        String::from_utf8(run_expecting(&mut workspace.create_command("generate-key key"), 0, "")).unwrap();
+    let keys = format!("\n[manifests]\nkeys = [{:?}]\n", key.trim());
+    workspace.write_file("genesis.toml", [workspace.read_file("genesis.toml"), keys.into()].concat());
+    let start_node =
+        |flags: String| RunningNode::start(workspace.create_node_command(&format!("node {flags}")));
+    let signer = start_archive(&workspace, "blocks --manifest-key key");
+    let holders = [0, 1, 2].map(|slice| {
+        let holder =
+            start_node(format!("--data-dir {slice} --slice-id {slice} --peer {}", signer.listen_address));
+        holder.wait_for_status(|status| status["copied_epoch_count"] == 1);
+        holder
+    });
+    drop(signer);
+    let peers = String::from_iter(holders.iter().map(|holder| format!(" --peer {}", holder.listen_address)));
+    let archive = start_node(format!("--data-dir second --archive blocks --max-holders-per-subnet 9{peers}"));
+    archive.wait_for_status(|status| status["saved_height"] == 159);
+    let pass_count = count_read_bytes(&archive) / coding.epoch_bytes;
+    assert!(pass_count < 6, "the node has read the epoch {pass_count} times");
 }

@@ -47,7 +47,7 @@ pub(super) fn check_samples(
     let layout = context.load_layout(epoch)?;
     let bodies = layout.get_heights().map(|height| context.read_exclusive_body(height));
     let read_range = |height, offset, output: &mut [u8]| {
-        if context.store.read_unchecked_body_range(height, offset, output).is_none() {
+        if context.read_unchecked_body_range(height, offset, output).is_none() {
             output.copy_from_slice(
                 &context.read_exclusive_body(height)?.as_ref()[offset as usize..][..output.len()],
             );
