@@ -6,6 +6,8 @@ use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::sleep;
 
+use crate::running_time::sleep_running_time;
+
 const CONTENTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Bytes are reserved in whole units, so the number of units also bounds the number of holders.
@@ -52,7 +54,7 @@ impl Budget {
     /// Returns once `min_hold_time` has passed and another request waits. A holder that waits for its client must
     /// then release its reservation.
     pub(crate) async fn wait_for_contention(&self, min_hold_time: Duration) {
-        sleep(min_hold_time).await;
+        sleep_running_time(min_hold_time).await;
         while self.count_waiters() == 0 {
             sleep(CONTENTION_POLL_INTERVAL).await;
         }

@@ -38,6 +38,7 @@
 //! | `seeds` | Resolves seeds |
 //! | `clock` | Reads clocks |
 //! | `budget` | A shared bound on bytes |
+//! | `running_time` | Timeouts that omit pauses of the process |
 //! | `machine_memory` | The memory of the host |
 //! | `wake_moderation` | Batches of wake-ups in a stampede |
 //! | `worker` | A task queue with threads |
@@ -72,6 +73,7 @@ mod pipe;
 mod port_mapping;
 mod read_cache;
 mod read_spool;
+mod running_time;
 mod seeds;
 mod signer;
 mod signing;

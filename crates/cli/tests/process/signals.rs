@@ -2,7 +2,9 @@
 
 use std::fs::{self, File};
 use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use rustix::process::{Pid, Resource, Signal, kill_process};
 use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
@@ -96,4 +98,32 @@ fn log_file_at_the_size_limit_does_not_stop_a_node() {
     let mut node = RunningNode::start(workspace.create_node_command("node --data-dir data"));
     node.set_soft_limit(Resource::Fsize, Some(1));
     assert_eq!(node.stop(Signal::TERM), Some(0));
+}
+
+/// The pause exceeds the timeouts of a request's head and of its body.
+#[test]
+fn pause_of_the_node_fails_no_request_of_a_client() {
+    let workspace = Workspace::new(10);
+    let node = RunningNode::start(workspace.create_node_command("node --data-dir data"));
+    let records = workspace.chain.encode_records(0..10);
+    let head =
+        format!("POST /v1/blocks HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}\r\n\r\n", records.len());
+    let request = [head.as_bytes(), &records].concat();
+    let mut clients = [10, head.len() + 10].map(|sent_bytes| {
+        let mut stream = TcpStream::connect(node.api_address).unwrap();
+        stream.write_all(&request[..sent_bytes]).unwrap();
+        (stream, sent_bytes)
+    });
+    node.get_status();
+    node.send_signal(Signal::STOP);
+    std::thread::sleep(Duration::from_secs(31));
+    node.send_signal(Signal::CONT);
+    node.get_status();
+    let status_lines = clients.each_mut().map(|(stream, sent_bytes)| {
+        let mut status_line = [b' '; 12];
+        _ = stream.write_all(&request[*sent_bytes..]);
+        _ = stream.read_exact(&mut status_line);
+        String::from_utf8_lossy(&status_line).into_owned()
+    });
+    assert_eq!(status_lines, ["HTTP/1.1 200"; 2]);
 }

@@ -5,9 +5,8 @@ use std::time::Duration;
 use axum::BoxError;
 use axum::body::Body;
 use bytes::Bytes;
-use cistern_node::api::spawn_body;
+use cistern_node::api::{run_with_client_timeout, spawn_body};
 use tokio::sync::mpsc;
-use tokio::time::timeout;
 
 /// A multiple of 3, so that each piece of a transaction has its own base64.
 pub(super) const PIECE_BYTES: usize = 24 << 10;
@@ -43,7 +42,8 @@ impl ResponseWriter {
 
     async fn send_text(&mut self) -> Result<(), BoxError> {
         let Some(sender) = &self.sender else { return Ok(()) };
-        let result = timeout(SEND_TIMEOUT, sender.send(std::mem::take(&mut self.text).into())).await;
-        Ok(result.map_err(|_| format!("the client has read nothing for {SEND_TIMEOUT:?}"))??)
+        let result =
+            run_with_client_timeout(SEND_TIMEOUT, sender.send(std::mem::take(&mut self.text).into())).await;
+        Ok(result.ok_or_else(|| format!("the client has read nothing for {SEND_TIMEOUT:?}"))??)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::BoxError;
 use bytes::Bytes;
@@ -40,7 +40,7 @@ pub(super) async fn send_pieces(
         tokio::select! {
             biased;
             result = sender.send(piece) => result?,
-            error = wait_for_replacement(connection, contention, Some(Instant::now())) => return Err(error),
+            error = wait_for_replacement(connection, contention, Some(connection.read_running_time())) => return Err(error),
         }
     }
 }
@@ -126,11 +126,12 @@ pub(super) async fn open_stream(
 async fn wait_for_replacement(
     connection: &Connection,
     contention: &Notify,
-    blocked_at: Option<Instant>,
+    blocked_at: Option<Duration>,
 ) -> BoxError {
     loop {
         contention.notified().await;
-        let stall_time = connection.read_send_stall_time().or(blocked_at.map(|time| time.elapsed()));
+        let blocked_time = blocked_at.map(|time| connection.read_running_time() - time);
+        let stall_time = connection.read_send_stall_time().or(blocked_time);
         if stall_time >= Some(STREAM_STALL_TIME) {
             return "the client does not read, and another request needs its resources".into();
         }

@@ -11,9 +11,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, OwnedSemaphorePermit, watch};
-use tokio::time::sleep;
 
 use crate::budget::Budget;
+use crate::running_time::sleep_running_time;
 
 const MAX_FILE_COUNT: u32 = 64;
 /// A client that keeps this rate is not slow, however long its body takes. The free space always covers the remainder of
@@ -145,7 +145,7 @@ impl BodyReservation {
     /// Makes the body preemptible after `min_hold_time`, and returns once another body needs its space.
     pub(super) async fn wait_for_preemption(&self, min_hold_time: Duration) {
         if !min_hold_time.is_zero() {
-            sleep(min_hold_time).await;
+            sleep_running_time(min_hold_time).await;
         }
         if !self.is_preemptible.swap(true, Ordering::Relaxed) {
             self.release_unused_claim();

@@ -13,7 +13,7 @@ use axum::Router;
 use axum::http::{Method, Request, StatusCode};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
@@ -27,6 +27,7 @@ use super::BUFFER_BYTES;
 use super::error::ApiError;
 use super::socket::{HalfClosableSocket, drain_socket, read_send_stall_time};
 use super::upload_buffer::{RETENTION_TIME, UploadBudget, UploadBuffer, UploadGuard};
+use crate::running_time::{READ_INTERVAL, RunningClock, RunningTimer};
 use crate::transport::receive_buffer::prepare_buffer;
 
 const MAX_CONNECTION_COUNT: usize = 320;
@@ -49,6 +50,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 #[derive(Clone)]
 pub(super) struct Connection {
     activity: Arc<Mutex<Activity>>,
+    clock: Arc<RunningClock>,
     /// The socket, which stays open until the body of its last response is dropped.
     descriptor: RawFd,
     /// Shared by all connections.
@@ -57,7 +59,8 @@ pub(super) struct Connection {
 }
 
 struct Activity {
-    last_active_at: Instant,
+    /// A time of the [`RunningClock`].
+    last_active_at: Duration,
     guard_count: usize,
 }
 
@@ -69,7 +72,12 @@ pub(super) struct ConnectionGuard {
 
 impl Connection {
     pub(super) fn record_activity(&self) {
-        self.activity.lock().last_active_at = Instant::now();
+        self.activity.lock().last_active_at = self.clock.read_time();
+    }
+
+    /// Returns the time on a clock that stops while the process is paused.
+    pub(super) fn read_running_time(&self) -> Duration {
+        self.clock.read_time()
     }
 
     /// For work whose duration does not depend on the client.
@@ -117,8 +125,8 @@ impl Connection {
 }
 
 impl Activity {
-    fn get_inactive_time(&self) -> Duration {
-        if self.guard_count == 0 { self.last_active_at.elapsed() } else { Duration::ZERO }
+    fn get_inactive_time(&self, now: Duration) -> Duration {
+        if self.guard_count == 0 { now.saturating_sub(self.last_active_at) } else { Duration::ZERO }
     }
 }
 
@@ -143,8 +151,15 @@ pub(super) async fn serve_connections(
     prepare_buffer(&listener, upload_budget.idle_bytes);
     let mut tasks = JoinSet::new();
     let mut connections: Vec<(Arc<Mutex<Activity>>, AbortHandle)> = Vec::new();
+    let clock = Arc::new(RunningClock::start());
     loop {
-        let stream = match listener.accept().await {
+        while tasks.try_join_next().is_some() {}
+        clock.read_time();
+        let result = tokio::select! {
+            result = listener.accept() => result,
+            () = sleep(READ_INTERVAL), if !tasks.is_empty() => continue,
+        };
+        let stream = match result {
             Ok((stream, _)) => stream,
             Err(error) => {
                 tracing::debug!(%error, "cannot accept an API connection");
@@ -155,8 +170,9 @@ pub(super) async fn serve_connections(
         while tasks.try_join_next().is_some() {}
         connections.retain(|(_, task)| !task.is_finished());
         while tasks.len() >= max_count {
-            let candidates =
-                connections.iter().map(|(activity, task)| (activity.lock().get_inactive_time(), task));
+            let candidates = connections
+                .iter()
+                .map(|(activity, task)| (activity.lock().get_inactive_time(clock.read_time()), task));
             if let Some((inactive_time, task)) = candidates.max_by_key(|(time, _)| *time)
                 && inactive_time >= MIN_INACTIVE_TIME
             {
@@ -164,9 +180,10 @@ pub(super) async fn serve_connections(
             }
             _ = timeout(RETRY_DELAY, tasks.join_next()).await;
         }
-        let activity = Arc::new(Mutex::new(Activity { last_active_at: Instant::now(), guard_count: 0 }));
+        let activity = Arc::new(Mutex::new(Activity { last_active_at: clock.read_time(), guard_count: 0 }));
         let connection = Connection {
             activity: activity.clone(),
+            clock: clock.clone(),
             descriptor: stream.as_raw_fd(),
             reader_slots: reader_slots.clone(),
             upload_buffer: Arc::new(Mutex::new(upload_budget.create_buffer())),
@@ -203,7 +220,7 @@ async fn serve_connection(mut stream: TcpStream, connection: Connection, router:
         }
     });
     let mut builder = http1::Builder::new();
-    builder.timer(TokioTimer::new()).header_read_timeout(HEADER_READ_TIMEOUT).max_buf_size(BUFFER_BYTES);
+    builder.timer(RunningTimer).header_read_timeout(HEADER_READ_TIMEOUT).max_buf_size(BUFFER_BYTES);
     let result = tokio::select! {
         result = builder.serve_connection(TokioIo::new(socket), service) => result,
         never = timer_connection.release_upload_buffer() => match never {},

@@ -38,6 +38,7 @@ pub use self::read::spawn_body;
 use self::upload::BodyReceiver;
 use crate::budget::Budget;
 use crate::handle::NodeHandle;
+pub use crate::running_time::run_with_client_timeout;
 
 /// The default of [`ApiConfig::max_request_bytes`].
 pub const DEFAULT_MAX_REQUEST_BYTES: u64 = 256 << 20;

@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+
+use crate::running_time::run_with_client_timeout;
 
 /// How long the input of a connection is discarded after its last response.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -71,7 +72,7 @@ impl AsyncWrite for HalfClosableSocket<'_> {
 /// Closing a socket with unread input resets it, and most clients read no response until they have sent their body.
 pub(super) async fn drain_socket(mut stream: TcpStream) {
     _ = stream.shutdown().await;
-    _ = timeout(DRAIN_TIMEOUT, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
+    _ = run_with_client_timeout(DRAIN_TIMEOUT, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
 }
 
 /// Returns the time since the kernel last sent data on `descriptor`, or `None` if it has no unsent byte. Probes of a

@@ -3,7 +3,7 @@
 use std::future::ready;
 use std::io::{self, Read, Seek, Write};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::http::StatusCode;
@@ -17,13 +17,13 @@ use parking_lot::Mutex;
 use tempfile::SpooledTempFile;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
 
 use super::BUFFER_BYTES;
 use super::body_space::{BodyReservation, BodySpace};
 use super::connections::{Connection, ConnectionGuard};
 use super::error::ApiError;
 use crate::handle::NodeHandle;
+use crate::running_time::run_with_client_timeout;
 
 const BODY_READ_TIMEOUT: Duration = Duration::from_secs(10);
 const CHECKSUM_ALGORITHM: CrcAlgorithm = CrcAlgorithm::Crc32Iscsi;
@@ -176,7 +176,7 @@ impl BodyReceiver {
         let mut receive_buffer = connection.start_upload();
         loop {
             receive_buffer.resize_buffer();
-            let (has_space, start_time) = (reservation.is_some(), Instant::now());
+            let (has_space, start_time) = (reservation.is_some(), connection.read_running_time());
             let preemption = OptionFuture::from(
                 reservation
                     .as_ref()
@@ -195,7 +195,8 @@ impl BodyReceiver {
                     return Err(client_error);
                 }
             };
-            client_lag = self.space.compute_client_lag(client_lag + start_time.elapsed(), buffer.len());
+            client_lag += connection.read_running_time() - start_time;
+            client_lag = self.space.compute_client_lag(client_lag, buffer.len());
             if buffer.is_empty() {
                 break;
             }
@@ -263,10 +264,12 @@ impl BodyReader<'_> {
     async fn read_buffer(&mut self, min_bytes: usize) -> Result<Vec<u8>, ApiError> {
         let mut buffer = Vec::with_capacity(min_bytes + BUFFER_BYTES);
         while buffer.len() < min_bytes {
-            let piece = timeout(BODY_READ_TIMEOUT, self.pieces.try_next()).await.map_err(|_| {
-                let cause = format!("no byte of the request body arrived for {BODY_READ_TIMEOUT:?}");
-                ApiError::new(StatusCode::REQUEST_TIMEOUT, cause)
-            })?;
+            let piece = run_with_client_timeout(BODY_READ_TIMEOUT, self.pieces.try_next()).await.ok_or_else(
+                || {
+                    let cause = format!("no byte of the request body arrived for {BODY_READ_TIMEOUT:?}");
+                    ApiError::new(StatusCode::REQUEST_TIMEOUT, cause)
+                },
+            )?;
             let Some(piece) = piece.map_err(|error| ApiError::new(StatusCode::BAD_REQUEST, error))? else {
                 break;
             };

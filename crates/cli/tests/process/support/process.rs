@@ -121,6 +121,10 @@ impl RunningNode {
         kibibytes.unwrap().parse::<u64>().unwrap() << 10
     }
 
+    pub fn send_signal(&self, signal: Signal) {
+        self.process.send_signal(signal);
+    }
+
     /// Sends `signal` and returns the exit code.
     pub fn stop(&mut self, signal: Signal) -> Option<i32> {
         self.process.send_signal(signal);
