@@ -157,7 +157,10 @@ struct Monitor {
     last_progress_time: Duration,
     /// When a local fault first occurred after the last block that was stored or delivered.
     first_fault_time: Option<Duration>,
-    first_ready_time: Option<Duration>,
+    /// The time of the last status, if that had reached the goal.
+    last_ready_time: Option<Duration>,
+    /// The total time for which the goal was reached.
+    ready_duration: Duration,
 }
 
 impl Monitor {
@@ -171,7 +174,8 @@ impl Monitor {
             previous_status,
             last_progress_time: Duration::ZERO,
             first_fault_time: None,
-            first_ready_time: None,
+            last_ready_time: None,
+            ready_duration: Duration::ZERO,
         }
     }
 
@@ -192,7 +196,8 @@ impl Monitor {
         };
         let is_idle = is_expired || now - self.last_progress_time >= TIP_WAIT_TIMEOUT;
         if self.has_reached_goal(status, is_idle) {
-            let ready_duration = now - *self.first_ready_time.get_or_insert(now);
+            self.ready_duration += now - self.last_ready_time.replace(now).unwrap_or(now);
+            let ready_duration = self.ready_duration;
             let is_at_end = self.until_height.is_some() || status.delivered_height == status.header_height;
             let is_checked = !status.is_checking_tips || ready_duration >= FORK_CHECK_TIMEOUT;
             let is_compared = !status.is_comparing_branches || ready_duration >= BRANCH_COMPARISON_TIMEOUT;
@@ -200,6 +205,7 @@ impl Monitor {
                 is_expired || is_compared && (is_at_end && is_checked || ready_duration >= TIP_WAIT_TIMEOUT)
             );
         }
+        self.last_ready_time = None;
         match &status.local_error {
             _ if !is_expired => Ok(false),
             Some(error) => bail!("a fault of this host lasted until the timeout: {error}"),
@@ -369,6 +375,19 @@ mod tests {
         assert!(!monitor.check_done(&status, SECOND).unwrap());
         assert!(!monitor.check_done(&status, BRANCH_COMPARISON_TIMEOUT).unwrap());
         assert!(monitor.check_done(&status, SECOND + BRANCH_COMPARISON_TIMEOUT).unwrap());
+    }
+
+    #[test]
+    fn time_without_readiness_does_not_shorten_the_comparison_of_branches() {
+        let mut monitor = Monitor::new(None, None);
+        let status = Status { ready: true, is_comparing_branches: true, ..create_status(100, 100) };
+        assert!(!monitor.check_done(&status, SECOND).unwrap());
+        assert!(!monitor.check_done(&status, 2 * SECOND).unwrap());
+        assert!(!monitor.check_done(&create_status(100, 200), 2 * SECOND).unwrap());
+        assert!(!monitor.check_done(&status, 100 * SECOND).unwrap());
+        // The earlier second counts, or a liar could keep a rebuild running while its readiness alternates.
+        assert!(!monitor.check_done(&status, 98 * SECOND + BRANCH_COMPARISON_TIMEOUT).unwrap());
+        assert!(monitor.check_done(&status, 99 * SECOND + BRANCH_COMPARISON_TIMEOUT).unwrap());
     }
 
     #[test]

@@ -79,3 +79,23 @@ fn stored_block_is_returned_while_other_calls_wait_for_peers() {
         assert_eq!(call_rpc(&reader, "/block", None)["error"], Value::Null);
     }
 }
+
+/// These are the zero values of CometBFT's `Status` in `rpc/core/status.go`.
+#[test]
+fn status_without_a_block_is_that_of_an_empty_cometbft_node() {
+    let workspace = Workspace::new(0);
+    drop(start_source(&workspace));
+    let status = call_rpc(&start_node(&workspace, "--data-dir empty"), "/status", None);
+    let mut expected = json!({ "catching_up": true });
+    for prefix in ["earliest", "latest"] {
+        for (name, value) in [
+            ("block_hash", ""),
+            ("app_hash", ""),
+            ("block_height", "0"),
+            ("block_time", "1970-01-01T00:00:00Z"),
+        ] {
+            expected[format!("{prefix}_{name}")] = value.into();
+        }
+    }
+    assert_eq!(status["result"]["sync_info"], expected);
+}

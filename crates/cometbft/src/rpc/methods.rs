@@ -182,9 +182,16 @@ impl Methods {
             parameters.get_number("per_page")?.filter(|&length| length > 0).unwrap_or(DEFAULT_PAGE_LENGTH);
         let (page, page_length) =
             (parameters.get_number("page")?.unwrap_or(1), page_length.min(MAX_PAGE_LENGTH));
-        let (mut cache, ledger) = (self.priorities.clone().lock_owned().await, self.ledger.clone());
-        let (set, priorities) =
-            self.read_chain(move |chain| cache.compute_priorities(&ledger, chain, height)).await?;
+        // Other calls take the lock between the steps of a long replay, and share its snapshots.
+        let (set, priorities) = loop {
+            let (mut cache, ledger) = (self.priorities.clone().lock_owned().await, self.ledger.clone());
+            let step_height = cache.find_step_height(height);
+            let result =
+                self.read_chain(move |chain| cache.compute_priorities(&ledger, chain, step_height)).await?;
+            if step_height == height {
+                break result;
+            }
+        };
         let page_count = (priorities.len() as u64).div_ceil(page_length);
         if !(1..=page_count).contains(&page) {
             return Err(RpcError::Refused(format!(

@@ -88,6 +88,12 @@ impl PriorityCache {
         }
     }
 
+    /// Returns the next height to compute on the way to `height`. It is at most one interval above a snapshot.
+    pub(super) fn find_step_height(&self, height: u64) -> u64 {
+        let (start_height, _) = self.snapshots.range(..=height).next_back().expect("height 0 has a snapshot");
+        height.min((start_height + 1).next_multiple_of(SNAPSHOT_INTERVAL))
+    }
+
     /// Returns the validators of `height`, which may follow the last header, and their priorities. It blocks while it
     /// reads the headers since the nearest snapshot.
     pub(super) fn compute_priorities(
@@ -133,5 +139,19 @@ impl PriorityCache {
         self.snapshots.insert(height, snapshot);
         self.last_height = height;
         Ok((validators.present, priorities))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn step_ends_at_the_next_snapshot_or_at_the_requested_height() {
+        let snapshot = Snapshot { priorities: Vec::new(), stored: (0, Vec::new()) };
+        let snapshots = [0, 4096, 5000].map(|height| (height, snapshot.clone())).into();
+        let cache = PriorityCache { snapshots, last_height: 5000 };
+        let step_heights = [0, 7, 4096, 4500, 6000, 20_000_000].map(|height| cache.find_step_height(height));
+        assert_eq!(step_heights, [0, 7, 4096, 4500, 6000, 8192]);
     }
 }

@@ -354,6 +354,16 @@ fn trusted_clock_and_first_node_need_no_quorum() {
     assert!(Follower::start(seedless, SeedResolution::default(), StoredState::default()).becomes_ready(None));
 }
 
+#[test]
+fn node_without_a_peer_does_not_blame_its_trusted_clock() {
+    let config = Config { trusts_clock: true, ..create_untrusting_config() };
+    let mut follower = Follower::new(0);
+    follower.node = Protocol::new(follower.now, config, StoredState::default());
+    assert!(!follower.becomes_ready(None));
+    let reason = follower.node.get_status(follower.now).not_ready_reason.unwrap();
+    assert!(reason.starts_with("no peer has announced"), "{reason}");
+}
+
 /// Returns a ready node whose only clock sample has expired.
 fn start_confirmed_follower() -> Follower {
     let mut follower = Follower::start_with_seeds(resolve_seeds(1..2));

@@ -234,7 +234,9 @@ impl Readiness {
         if !expects_peers {
             return Ok(());
         }
-        if now.monotonic < self.first_peers_deadline.ok_or("no peer has confirmed the local clock")? {
+        if now.monotonic
+            < self.first_peers_deadline.ok_or("no peer has announced its tip and its clock yet")?
+        {
             return Err("waiting for the tips and clocks of the first peers".to_owned());
         }
         let is_still_confirmed =
