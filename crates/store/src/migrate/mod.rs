@@ -28,6 +28,9 @@ impl Store {
         if records.is_earlier_version {
             let next_height = self.find_first_unheld_height();
             self.superblock.update_in_memory(|superblock| superblock.inherited_next_height = next_height);
+        } else if self.has_slice_files() {
+            // Only the lost superblock could rule it out.
+            self.superblock.update_in_memory(|superblock| superblock.has_imported = true);
         }
         Ok(())
     }

@@ -211,3 +211,14 @@ fn blob_is_overwritten_durably_on_a_full_disk() {
     let store = chain.open_store(&file_system.copy_after_power_loss(0.0, 0));
     assert_eq!(store.read_blob("counts").unwrap(), Some(vec![2; 10]));
 }
+
+#[test]
+fn lost_superblock_does_not_rule_out_an_import_of_the_slices() {
+    let (chain, file_system, _) = populate_directory();
+    assert!(!chain.open_store(&file_system).may_have_imported());
+    SUPERBLOCK_NAMES.iter().for_each(|name| file_system.delete_file(name));
+    for _ in 0..2 {
+        assert!(chain.open_store(&file_system).may_have_imported());
+    }
+    assert!(!chain.open_store(&MemoryFileSystem::default()).may_have_imported());
+}
