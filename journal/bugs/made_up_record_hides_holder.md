@@ -9,3 +9,4 @@
 - **Limits:** a made-up record can still hide the holder from the peers that the joiner asks, until they dial it. The joiner then rebuilds.
 - **Tests:** that test, whose case now passes for each of 8 seeds, and
   `claimant_replaces_a_record_of_another_key_only_at_an_untried_address`.
+  That limit is the expected failure `made_up_record_does_not_hide_a_reported_holder`.

@@ -19,3 +19,4 @@
 - **Tests:** `a_node_fetches_a_saved_epoch_raw_only_if_the_known_peers_cannot_rebuild_it`,
   `restored_epochs_keep_the_disk_reserve_and_are_pruned_once_their_holders_return`,
   `a_node_fetches_no_saved_epoch_again_that_a_low_min_saved_slices_saves`; `checks/regressions/restored_bodies_not_fetched.py`.
+  That limit is the expected failure `claims_without_droplets_do_not_prevent_the_fetch_of_a_restored_epoch`.

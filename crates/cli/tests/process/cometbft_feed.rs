@@ -176,3 +176,23 @@ fn feed_does_not_confirm_a_height_that_the_source_prunes_meanwhile() {
     });
     run_expecting(&mut create_feed_command(&workspace, proxy, &node, 5010), 1, "the source has pruned");
 }
+
+#[test]
+#[should_panic(expected = "known issue: pinned_feed_needs_pruned_checkpoint")]
+fn feed_continues_behind_a_pin_if_the_source_has_pruned_the_last_checkpoint() {
+    let workspace = Workspace::new(0);
+    let (chain, source) = start_chain(&workspace, 5016);
+    let mut node = start_node(&workspace, "--data-dir data");
+    run_expecting(&mut create_feed_command(&workspace, source, &node, 5010), 0, "");
+    node.stop(Signal::TERM);
+    write_genesis(&workspace, source, "--pin-height 5014");
+    chain.lock().unwrap().builder.prune_blocks(5008);
+    let node = start_node(&workspace, "--data-dir data");
+    let mut feed = Process::spawn(create_feed_command(&workspace, source, &node, 5016), None);
+    let exit_code = feed.wait_for_exit();
+    assert!(
+        !feed.read_log().contains("has pruned height 5001"),
+        "known issue: pinned_feed_needs_pruned_checkpoint"
+    );
+    assert_eq!(exit_code, Some(0));
+}

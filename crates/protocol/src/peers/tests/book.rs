@@ -180,3 +180,21 @@ fn claimant_replaces_a_record_of_another_key_only_at_an_untried_address() {
         assert_eq!(book.get(address).unwrap().record.as_deref() == Some(record), is_replacement_expected);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: made_up_record_hides_holder")]
+fn made_up_record_does_not_hide_a_reported_holder() {
+    let address = create_address(5);
+    let holder = PeerRecord::sign(&SigningKey::from_bytes(&[8; 32]), address, 70, 1);
+    let [is_known_alone, is_known_after_liar] =
+        [None, Some(create_record(address, u64::MAX))].map(|made_up| {
+            let mut book = AddressBook::load(&[], &create_config());
+            book.insert_reported(made_up, create_subnet(1));
+            // A node checks a record before it passes it on.
+            book.authenticate(address);
+            book.insert_reported([holder.clone()], create_subnet(2));
+            book.get(address).unwrap().record.as_deref() == Some(&holder)
+        });
+    assert!(is_known_alone);
+    assert!(is_known_after_liar, "known issue: made_up_record_hides_holder");
+}

@@ -461,6 +461,22 @@ fn a_node_fetches_a_saved_epoch_raw_only_if_the_known_peers_cannot_rebuild_it() 
     assert_eq!(count_restored_epochs(1, Some(DialFailure::Rejected)), 20);
 }
 
+/// Two holders have an epoch's droplets here, and 86 with the default parameters.
+#[test]
+#[should_panic(expected = "known issue: false_claims_hide_restored_epoch")]
+fn claims_without_droplets_do_not_prevent_the_fetch_of_a_restored_epoch() {
+    let [below_count, at_count] = [1, 2].map(|liar_count| {
+        let epochs = create_set(0..20);
+        let inventory =
+            Inventory { saved_epochs: epochs.clone(), slice_epochs: epochs, ..Inventory::default() };
+        let mut network = Network::new(20, inventory);
+        add_archive_peer(&mut network).add_holders(1..1 + liar_count, Silent);
+        count_raw_epochs(network.run_for(1800))
+    });
+    assert_eq!(below_count, 20);
+    assert!(at_count == 20, "known issue: false_claims_hide_restored_epoch");
+}
+
 #[test]
 fn a_node_fetches_no_saved_epoch_again_that_a_low_min_saved_slices_saves() {
     let epochs = create_set(0..20);

@@ -152,11 +152,10 @@ fn joiner_copies_if_its_own_link_takes_5_s_for_each_droplet() {
     assert!(!inventory.slice_epochs.is_empty());
 }
 
-#[test]
-fn joiner_allows_for_its_download_limit_if_every_control_is_refused() {
-    let (mut network, _, announcement) = create_edited_joiner(|config, _| {
-        config.payload_limits.download_bytes_per_s = NonZeroU64::new(DROPLET_BYTES / 3)
-    });
+/// Returns when a joiner starts a rebuild if no droplet arrives and every control is refused.
+fn find_rebuild_time(download_bytes_per_s: Option<NonZeroU64>) -> Option<Duration> {
+    let (mut network, _, announcement) =
+        create_edited_joiner(|config, _| config.payload_limits.download_bytes_per_s = download_bytes_per_s);
     for slice in [0, 1, 2, 3, 4] {
         network.connect_peer(false, Announcement { slice, ..announcement.clone() });
     }
@@ -171,8 +170,21 @@ fn joiner_allows_for_its_download_limit_if_every_control_is_refused() {
         Action::Run(Job::OpenDecoder { .. }) => _ = rebuilt_at.get_or_insert(network.elapsed),
         _ => {}
     });
+    rebuilt_at
+}
+
+#[test]
+fn joiner_allows_for_its_download_limit_if_every_control_is_refused() {
+    let rebuilt_at = find_rebuild_time(NonZeroU64::new(DROPLET_BYTES / 3));
     // Five droplets of 3 s, with eight times that for each.
     assert!(rebuilt_at >= Some(Duration::from_secs(120)), "the joiner rebuilds at {rebuilt_at:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: slow_link_slice_join_rebuilds")]
+fn joiner_allows_for_an_unmeasured_slow_link() {
+    let is_early = find_rebuild_time(None).is_some_and(|time| time < Duration::from_secs(120));
+    assert!(!is_early, "known issue: slow_link_slice_join_rebuilds");
 }
 
 #[test]
