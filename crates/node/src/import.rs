@@ -157,6 +157,11 @@ pub enum RecordFault {
          `cistern clear-fork` has pinned that block"
     )]
     Unpinned { pin: BlockPin },
+    #[error(
+        "it or a later record differs from the stored headers, which do not reach the pinned block {pin}; if the inputs \
+         lead to that block, the directory is on an abandoned branch, so use a new data directory"
+    )]
+    UnlinkedDirectory { pin: BlockPin },
     #[error(transparent)]
     Chain(#[from] ChainError),
     #[error(transparent)]

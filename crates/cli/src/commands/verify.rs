@@ -30,7 +30,7 @@ pub(crate) fn verify_data(options: VerifyOptions, progress_bars: &MultiProgress)
         return verify_history(options.history, settings, progress_bars);
     }
     let (genesis, directory) = settings.load_genesis_and_directory()?;
-    let (report, epoch_count) = {
+    let (report, epoch_count, unlinked_pin) = {
         // A running node changes its files during the check, which would look like damage. Opening the store
         // reports every other reason for which the lock can fail.
         let lock = OsFileSystem::default().lock_directory(directory);
@@ -43,10 +43,15 @@ pub(crate) fn verify_data(options: VerifyOptions, progress_bars: &MultiProgress)
         if cistern_node::internal::has_reader_mark(&store) {
             report.missing_slice_epochs.clear();
         }
-        (report, store.get_epoch_count())
+        (report, store.get_epoch_count(), store.find_unlinked_pin().filter(|_| store.get_next_height() > 0))
     };
     write_report(&format_report(&report, epoch_count))?;
     cistern_node::internal::check_not_halted(&Store::open_read_only(directory, &genesis)?)?;
+    if let Some(pin) = unlinked_pin {
+        write_report(&format!(
+            "unlinked: no headers lead to the pinned block {pin}, so these may be of an abandoned branch\n"
+        ))?;
+    }
     if options.drop_damaged && !report.damage.is_empty() {
         let store = Store::open(directory, &genesis)?;
         store.check_integrity()?;

@@ -8,26 +8,32 @@ fn start_node(workspace: &Workspace, arguments: &str) -> RunningNode {
     RunningNode::start(workspace.create_node_command(&format!("node {arguments}")))
 }
 
+/// Returns a node that `clear-fork` has pinned to a branch from `fork_height` to `end_height`.
+fn start_abandoned_node(workspace: &Workspace, fork_height: u64, end_height: u64) -> RunningNode {
+    let fork = workspace.chain.create_fork(fork_height);
+    assert_eq!(
+        start_node(workspace, "--data-dir old").post_blocks(fork.encode_records(0..end_height)).0,
+        200
+    );
+    let pin = format!("{fork_height}:{}", fork.get_header(fork_height).id);
+    let arguments = format!("clear-fork --genesis genesis.toml --data-dir old --pin {pin}");
+    run_expecting(&mut workspace.create_command(&arguments), 0, "");
+    start_node(workspace, "--data-dir old")
+}
+
 #[test]
 fn new_directory_gets_common_history_and_its_certificates_from_the_abandoned_branch() {
     for (fork_height, pin_height) in [(290, 290), (270, 299), (200, 305)] {
         let workspace = Workspace::new(310);
         workspace.write_pinned_genesis(pin_height);
-        let fork = workspace.chain.create_fork(fork_height);
-        let old_node = start_node(&workspace, "--data-dir old");
-        assert_eq!(old_node.post_blocks(fork.encode_records(0..310)).0, 200);
-        drop(old_node);
-        let pin = format!("{fork_height}:{}", fork.get_header(fork_height).id);
-        let arguments = format!("clear-fork --genesis genesis.toml --data-dir old --pin {pin}");
-        run_expecting(&mut workspace.create_command(&arguments), 0, "");
-        let old_node = start_node(&workspace, "--data-dir old");
+        let old_node = start_abandoned_node(&workspace, fork_height, 310);
         let node = start_node(
             &workspace,
             &format!("--genesis pinned.toml --data-dir new --peer {}", old_node.listen_address),
         );
         let records = workspace.chain.encode_records(fork_height..310);
         assert_eq!(node.post_blocks(records.clone()).0, 409);
-        node.wait_for_status(|status| status["header_height"] == fork_height - 1);
+        node.wait_for_status(|status| status["header_height"].as_u64() >= Some(fork_height - 1));
         assert_eq!(node.post_blocks(records).0, 200);
         let status = node.wait_for_status(|status| status["held_height"] == 309);
         assert_eq!(status["banned_peer_count"], 0);
@@ -38,16 +44,50 @@ fn new_directory_gets_common_history_and_its_certificates_from_the_abandoned_bra
 /// A packed interval ends every batch at its checkpoint, which is on the abandoned branch.
 #[test]
 fn new_directory_gets_the_history_below_the_packed_interval_of_the_fork() {
-    let workspace = Workspace::new(1030);
-    workspace.write_pinned_genesis(600);
-    let old_node = start_node(&workspace, "--data-dir old");
-    assert_eq!(old_node.post_blocks(workspace.chain.create_fork(590).encode_records(0..1030)).0, 200);
-    let node = start_node(
-        &workspace,
-        &format!("--genesis pinned.toml --data-dir new --peer {}", old_node.listen_address),
-    );
-    assert_eq!(node.post_blocks(workspace.chain.encode_records(590..610)).0, 409);
-    node.wait_for_status(|status| status["header_height"].as_u64() >= Some(512));
+    for (fork_height, pin_height, post_length) in
+        [(590, 600, 20), (590, 590, 20), (500, 800, 10), (100, 300, 400)]
+    {
+        let workspace = Workspace::new(1030);
+        workspace.write_pinned_genesis(pin_height);
+        let old_node = start_abandoned_node(&workspace, fork_height, 1030);
+        let node = start_node(
+            &workspace,
+            &format!("--genesis pinned.toml --data-dir new --peer {}", old_node.listen_address),
+        );
+        for height in (fork_height..=pin_height).step_by(post_length as usize) {
+            assert_eq!(node.post_blocks(workspace.chain.encode_records(height..height + post_length)).0, 409);
+        }
+        node.wait_for_status(|status| status["header_height"].as_u64() >= Some(fork_height));
+        assert_eq!(node.post_blocks(workspace.chain.encode_records(fork_height..1030)).0, 200);
+        assert_eq!(node.wait_for_status(|status| status["held_height"] == 1029)["banned_peer_count"], 0);
+        workspace.chain.assert_stream(&node.get_bytes("/v1/blocks?from=0"), 0..1030);
+    }
+}
+
+#[test]
+fn every_command_names_a_directory_of_an_abandoned_branch_below_the_pin() {
+    let workspace = Workspace::new(600);
+    workspace.write_pinned_genesis(590);
+    workspace.write_file("archive", workspace.chain.encode_records(0..600));
+    workspace.write_file("fork", workspace.chain.create_fork(50).encode_records(0..100));
+    let run_command = |arguments: &str, genesis_name: &str, exit_code, cause| {
+        let arguments = format!("{arguments} --genesis {genesis_name} --data-dir data");
+        String::from_utf8(run_expecting(&mut workspace.create_command(&arguments), exit_code, cause)).unwrap()
+    };
+    run_command("import fork", "genesis.toml", 0, "");
+    run_command("import archive", "pinned.toml", 1, "the directory is on an abandoned branch");
+    assert!(run_command("verify", "pinned.toml", 0, "").contains("unlinked: "));
+
+    let peer = start_node(&workspace, "--data-dir peer");
+    assert_eq!(peer.post_blocks(workspace.read_file("archive")).0, 200);
+    let cause = "on another branch than the pinned block 590:";
+    let arguments = format!("node --genesis pinned.toml --data-dir data --peer {}", peer.listen_address);
+    run_expecting(&mut workspace.create_node_command(&arguments), 1, cause);
+    drop(peer);
+    run_command("verify", "pinned.toml", 2, cause);
+    run_command("import archive", "pinned.toml", 2, cause);
+    run_command("verify", "genesis.toml", 0, "");
+    assert_eq!(start_node(&workspace, "--data-dir data").get_status()["held_height"], 99);
 }
 
 #[test]

@@ -189,7 +189,20 @@ pub(super) fn append_headers(context: &Context, first_height: u64, payload: &[u8
         }
         .into());
     }
-    append_batch(context, &batch)
+    let result = append_batch(context, &batch);
+    if matches!(result, Err(BlockError::ClearedFork { .. }))
+        && let Err(error) = append_common_headers(context, &batch)
+    {
+        tracing::debug!(%error, "cannot store the headers below the fork");
+    }
+    result
+}
+
+/// Stores the headers of `batch`, which is on an abandoned branch, that precede the submitted ones of the pinned branch.
+fn append_common_headers(context: &Context, batch: &HeaderBatch) -> Result<(), BlockError> {
+    let headers = batch.expand_headers(&*context.genesis.ledger)?;
+    let spliced_batch = context.detached_chain.lock().splice_batch(batch, &headers);
+    spliced_batch.map_or(Ok(()), |batch| append_batch(context, &batch))
 }
 
 pub(super) fn append_batch(context: &Context, batch: &HeaderBatch) -> Result<(), BlockError> {

@@ -458,7 +458,7 @@ impl<'a> ArchiveReader<'a> {
                 && let Ok(Some(fork)) = Fork::find(ledger, self.store, &batch)
                 && fork.certifiers == Certifiers::Trusted
             {
-                return Err(describe_fork(fork, batch.first_height, &location));
+                return Err(describe_fork(self.store, fork, batch.first_height, &location));
             }
             result?;
         }

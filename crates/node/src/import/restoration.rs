@@ -21,13 +21,25 @@ pub(super) fn check_no_fork(
     location: &RecordLocation,
 ) -> Result<(), ImportError> {
     Fork::find(ledger, store, batch)?
-        .map_or(Ok(()), |fork| Err(describe_fork(fork, batch.first_height, location)))
+        .map_or(Ok(()), |fork| Err(describe_fork(store, fork, batch.first_height, location)))
 }
 
 /// Returns the error for the records from `first_height` on, which start at `location`.
-pub(super) fn describe_fork(fork: Fork, first_height: u64, location: &RecordLocation) -> ImportError {
+pub(super) fn describe_fork(
+    store: &Store,
+    fork: Fork,
+    first_height: u64,
+    location: &RecordLocation,
+) -> ImportError {
     let cause = match (fork.branch, &fork.conflict) {
         _ if fork.must_halt() => return ImportError::Fork(fork.into()),
+        (_, &ChainError::Conflict { height, .. })
+            if let Some(pin) = store.find_unlinked_pin()
+                && height < store.get_next_height()
+                && store.get_next_height() <= pin.height =>
+        {
+            RecordFault::UnlinkedDirectory { pin }
+        }
         (Branch::Excluded(pin) | Branch::Undecided(pin), _) => RecordFault::Unpinned { pin },
         (_, &ChainError::Conflict { height, held_id, received_id })
             if fork.certifiers == Certifiers::Unknown =>

@@ -139,6 +139,7 @@ impl Store {
             };
             return Err(match self.find_unlinked_pin() {
                 Some(pin) if held.height < linked_end || is_pin_descendant(pin) => {
+                    self.record_pin_conflict(pin, held);
                     self.describe_pin_conflict(pin, held)
                 }
                 _ => StoreError::HeaderConflict {

@@ -3,6 +3,7 @@
 //! ```text
 //! blobs/linked-pins   the pins that the chain through the durable tip was found to contain
 //! blobs/pin-ancestor  a durable tip, and the pins above it that were found to descend from it
+//! blobs/pin-conflict  a pin above the tip, and a held block that was found not to be its ancestor
 //! ```
 //!
 //! A pin whose header is damaged or lost cannot be checked again, so only that blob keeps the node in service.
@@ -15,6 +16,7 @@ use crate::format;
 
 const LINKED_PINS_BLOB: &str = "linked-pins";
 const PIN_ANCESTOR_BLOB: &str = "pin-ancestor";
+const PIN_CONFLICT_BLOB: &str = "pin-conflict";
 
 impl Store {
     /// Returns the newest block whose header was ever synced.
@@ -158,9 +160,30 @@ impl Store {
         }
     }
 
-    /// Fails with [`StoreError::PinConflict`] if the store has another block at the height of a pin.
+    /// Fails with [`StoreError::PinConflict`] if the store has another block at the height of a pin, or one that is
+    /// recorded not to be its ancestor.
     pub fn check_pins(&self) -> Result<()> {
-        self.iter_pins().try_for_each(|pin| self.check_pin(pin))
+        self.iter_pins().try_for_each(|pin| self.check_pin(pin))?;
+        let pins = self.list_unlinked_pins();
+        if !pins.is_empty()
+            && let Some((pin, held)) =
+                read_blob_value::<Option<(BlockPin, BlockPin)>>(&self.directory, PIN_CONFLICT_BLOB)?
+            && pins.contains(&pin)
+            && catch_damage(self.read_known_blocks(held.height..held.height + 1))?
+                .is_ok_and(|blocks| blocks.contains(&held))
+        {
+            return Err(self.describe_pin_conflict(pin, held));
+        }
+        Ok(())
+    }
+
+    /// Records that hash links lead from `pin` to another block than `held`, so that later commands need no peer to know it.
+    pub(super) fn record_pin_conflict(&self, pin: BlockPin, held: BlockPin) {
+        if self.directory.is_writable()
+            && let Err(error) = self.write_blob(PIN_CONFLICT_BLOB, &format::encode_value(&Some((pin, held))))
+        {
+            tracing::debug!(%error, "cannot record the conflict with the pin");
+        }
     }
 
     /// Like [`check_pins`](Self::check_pins), for a `pin` that need not be stored.

@@ -159,9 +159,9 @@ fn link_detached_records(
     let mut input = RecordInput::new(&*context.genesis.ledger, source)?;
     let (mut chain, mut height) = (std::mem::take(&mut *context.detached_chain.lock()), first_height);
     while input.has_records() && context.store.get_anchored_heights().contains(&height) {
-        let headers = Vec::from_iter(input.read_group()?.into_iter().map(|record| record.prefix.header));
-        height = height.saturating_add(headers.len() as u64);
-        if chain.link_headers(&context.store, &headers).map_err(BlockError::from)? {
+        let prefixes = Vec::from_iter(input.read_group()?.into_iter().map(|record| record.prefix));
+        height = height.saturating_add(prefixes.len() as u64);
+        if chain.link_headers(&context.store, prefixes).map_err(BlockError::from)? {
             break;
         }
     }
