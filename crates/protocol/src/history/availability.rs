@@ -145,6 +145,8 @@ impl UnavailableWatch {
         let started_at = previous.map_or(now, |wait| wait.started_at);
         let last_potential_source_at =
             previous.filter(|_| !has_potential_source).map_or(now, |wait| wait.last_potential_source_at);
+        // `Duration::MAX` is a stall of unknown length.
+        let stall_time = if stall_time == Duration::MAX { now - progress_at } else { stall_time };
         let stall_time = stall_time.min(now - started_at);
         let has_search_ended = previous.is_some_and(|wait| wait.is_unavailable)
             || now >= last_potential_source_at + UNAVAILABLE_DELAY
@@ -235,4 +237,31 @@ pub(crate) fn has_unknown_peer(peering: &Peering, fetcher: &Fetcher) -> bool {
     fetcher.peers.iter().any(|(_, peer)| is_unannounced(peer))
         || peering.has_untried_address()
         || peering.has_pending_first_attempt()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn search_timeout_starts_at_the_last_progress() {
+        let create_offer = |verified_level| FetchState::Offered {
+            stall_time: Duration::MAX,
+            timeout: SEARCH_TIMEOUT,
+            verified_level,
+        };
+        for is_offered in [false, true] {
+            let mut watch = UnavailableWatch::default();
+            let reported_at_s = (0..300).find(|&time_s| {
+                let state = match time_s {
+                    100.. => FetchState::Stalled { stall_time: Duration::MAX, has_potential_source: true },
+                    _ if is_offered => create_offer(time_s as i64),
+                    _ => FetchState::Active,
+                };
+                watch.update(Duration::from_secs(time_s), 0, state);
+                watch.get_unavailable_height().is_some()
+            });
+            assert_eq!(reported_at_s, Some(99 + SEARCH_TIMEOUT.as_secs()), "{is_offered}");
+        }
+    }
 }

@@ -199,10 +199,16 @@ impl BodyFetcher {
         );
         // The last bodies of an epoch that has just been sealed come first.
         let local = &node.local;
+        // An epoch of the window that stayed deferred would wait for every later raw one, which takes the same sources.
+        let is_in_window = |epoch: &u64| needs.window.epochs.contains(epoch);
+        let last_urgent_epoch = (needs.raw_epochs.iter())
+            .filter(|&epoch| !is_in_window(epoch) && !needs.buffered_epochs.contains(epoch))
+            .filter(|&&epoch| !local.lacks_only_new_bodies(epoch))
+            .max();
         let iter_heights = |are_new: bool| {
             let epochs = needs.raw_epochs.iter().filter(move |&&epoch| {
                 local.lacks_only_new_bodies(epoch) == are_new
-                    && !needs.window.epochs.contains(&epoch)
+                    && (!is_in_window(&epoch) || Some(&epoch) < last_urgent_epoch)
                     && !needs.buffered_epochs.contains(&epoch)
             });
             epochs.map(|&epoch| local.get_heights(epoch))

@@ -187,3 +187,41 @@ fn starved_host_announces_a_small_block_once_and_a_withheld_one_after_a_short_de
         assert_eq!(counts, expected, "{pause_s} s, {body_bytes} bytes");
     }
 }
+
+#[test]
+fn former_tail_precedes_the_later_epochs_of_a_backlog() {
+    const EPOCH_BLOCK_COUNT: u64 = 80;
+    const RESPONSE_TIME: Duration = Duration::from_millis(400);
+    let mut network =
+        Network::new(create_config(), StoredState { tip: create_tip(9), ..StoredState::default() });
+    let mut store = Store { next_height: 10, ..Store::default() };
+    let source = network.connect_peer(false, announce_chain(9, 0..10));
+    network.run_for(10.0, |network, action| store.handle_action(network, action));
+    assert_eq!(store.inventory.raw_heights.get(&0), Some(&(0..10)));
+
+    let create_epoch = |index| cistern_code::EpochSummary {
+        index,
+        first_height: index * EPOCH_BLOCK_COUNT,
+        last_height: (index + 1) * EPOCH_BLOCK_COUNT - 1,
+        body_bytes: EPOCH_BLOCK_COUNT * BODY_BYTES,
+        last_block_id: BLOCK_ID,
+    };
+    store.next_height = 7 * EPOCH_BLOCK_COUNT + 1;
+    let announcement = announce_chain(store.next_height - 1, 0..store.next_height);
+    network.send_outcome(Outcome::ChainChanged {
+        tip: announcement.tip,
+        sealed: (0..7).map(create_epoch).collect(),
+    });
+    network.send_control(Duration::ZERO, source, Control::Announce(Box::new(announcement)));
+    let mut free_at = Duration::ZERO;
+    network.run_for(45.0, |network, action| match action {
+        Action::Request { connection, id, request: Request::Bodies { .. }, .. } => {
+            free_at = free_at.max(network.elapsed) + RESPONSE_TIME;
+            let message = Message::Data { id, payload: vec![0; BODY_BYTES as usize].into() };
+            network.schedule_event(free_at - network.elapsed, Event::Received { connection, message });
+        }
+        action => store.handle_action(network, action),
+    });
+    let raw_heights = &store.inventory.raw_heights;
+    assert!(raw_heights.get(&0).unwrap().end >= EPOCH_BLOCK_COUNT, "{raw_heights:?}");
+}
