@@ -50,13 +50,16 @@ fn new_directory_gets_the_history_below_the_packed_interval_of_the_fork() {
         let workspace = Workspace::new(1030);
         workspace.write_pinned_genesis(pin_height);
         let old_node = start_abandoned_node(&workspace, fork_height, 1030);
+        old_node.send_signal(Signal::STOP);
         let node = start_node(
             &workspace,
             &format!("--genesis pinned.toml --data-dir new --peer {}", old_node.listen_address),
         );
-        for height in (fork_height..=pin_height).step_by(post_length as usize) {
+        // The ledger then starts again at the fork.
+        for height in (fork_height..=pin_height).step_by(post_length as usize).chain([fork_height]) {
             assert_eq!(node.post_blocks(workspace.chain.encode_records(height..height + post_length)).0, 409);
         }
+        old_node.send_signal(Signal::CONT);
         node.wait_for_status(|status| status["header_height"].as_u64() >= Some(fork_height));
         assert_eq!(node.post_blocks(workspace.chain.encode_records(fork_height..1030)).0, 200);
         assert_eq!(node.wait_for_status(|status| status["held_height"] == 1029)["banned_peer_count"], 0);

@@ -44,7 +44,11 @@ impl DetachedChain {
         store.link_headers(headers)?;
         if store.read_known_blocks(parent.height..first.height)?.contains(&parent) {
             store.add_anchors(self.blocks.drain(..));
-            if self.linked_headers.first().is_none_or(|entry| entry.0.height >= first_height) {
+            // A repeated submission links by its parent, and may end before the next anchor.
+            let last_height = first_height + self.first_headers.len() as u64 - 1;
+            let is_storable = !store.get_anchored_heights().contains(&last_height)
+                || !store.read_known_blocks(last_height..last_height + 1)?.is_empty();
+            if is_storable && self.linked_headers.first().is_none_or(|entry| entry.0.height >= first_height) {
                 self.linked_headers = std::mem::take(&mut self.first_headers);
             }
             return Ok(true);
