@@ -46,3 +46,15 @@ None of these is fixed, and no limit of a script was changed.
 It had 34 minutes on 24 shared cores, on e62723f2 and then on 02211f8f. The plan counted cores and memory, and missed a third limit: a node has 10 to
 20 threads, and the machine has 32,768 process ids. That voided about 15 runs and then allowed only a few large networks at once, so about ten large
 scripts have no verdict on those commits. Each of them had one on an earlier commit of that day.
+
+## A stampede of mixed releases
+
+Beside fbac5cc6, `mixed_releases_stampede` had failed three times on shared cores: 3 to 31 holders of both releases lost readiness. The cause appears to be a lack of CPU time. One run each, on a loaded host:
+
+| Binaries beside fbac5cc6 | Cores | Set-up, s | Result |
+| --- | --- | --- | --- |
+| d4ea747a | 5 | 63 | Passed. The cores were never idle. |
+| d4ea747a | 2 | 207 | The median holder lagged by 12 to 14 blocks at the first poll, and the worst by 27 later, in both releases. It was stopped before its verdict. |
+| With [the limit on the load](bugs/unbounded_slots_starve_followers.md) | 5 | 39 | Passed |
+
+On two cores, even headers were four blocks late, and they wait for no upload slot. Each holder then had about 160 peers. The median lag fell to 3 as those connections closed.

@@ -100,6 +100,17 @@ reads = { group = "reader", rate_per_s = 2.0, zipf_exponent = 0.0, deadline_s = 
 }
 
 #[test]
+#[should_panic(expected = "known issue: reads_fail_in_rejoin")]
+fn burst_of_cold_reads_passes_a_stampede() {
+    let text = include_str!("../../../scenarios/simulated/reads-in-rejoin-quarter.toml")
+        .replace("rate_per_s = 0.5", "rate_per_s = 8");
+    let scenario = Scenario { duration_s: Some(15.0), ..Scenario::parse(&text).unwrap() };
+    let report = run_simulation(&scenario, &Options { tick_ms: Some(5.0), ..Options::default() }).unwrap();
+    let reads = report.summary.reads.as_ref().unwrap();
+    assert!(reads.failed_count == 0, "known issue: reads_fail_in_rejoin: {reads}");
+}
+
+#[test]
 fn reads_pass_a_stampede() {
     let text = include_str!("../../../scenarios/simulated/reads-in-rejoin-quarter.toml");
     let scenario = Scenario { duration_s: Some(45.0), ..Scenario::parse(text).unwrap() };
