@@ -8,7 +8,7 @@
   peers whose dial has failed. [The options](../undialable-votes.md#peers-that-have-left) are in the design entry.
 - **Cost:** a node that cannot dial most of its correct peers is unready if most of the others have fast clocks. Each announcement costs one more lookup.
 - **An older case:** drawn peers that had left, or corrected their clocks, counted for an hour if they were 60% of the draw, because a node with a full
-  outbound target never dialed them again. It now draws while most clocks of the last 5 minutes are later. The dials fail or bring new clocks, and the
+  outbound target never dialed them again. It now draws while most clocks of its connected peers, and of the drawn ones of the last 5 minutes, are later. The dials fail or bring new clocks, and the
   existing rules then dispute the clock. Connected liars gain one window of visits in 5 minutes, and no veto.
 - **Rejected by argument:** a draw while most *connected* clocks are later. It ends when the visits outnumber the liars, and starts again when they close,
   which is a dial storm. One draw in 20 minutes would leave the wrong answer for that long.

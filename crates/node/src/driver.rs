@@ -91,6 +91,8 @@ pub(crate) struct Driver {
     seed_lookups: JoinSet<Event>,
     next_idle_check: Duration,
     next_clock_check: Duration,
+    /// Whether the last status of the drain was unfinished. The upload limit does not apply then.
+    is_handing_over: bool,
     traffic_bytes_at_idle_check: u64,
     /// The time and the cause of a halt.
     halt: Option<(Duration, NodeError)>,
@@ -108,6 +110,7 @@ impl Driver {
             seed_lookups: JoinSet::new(),
             next_idle_check: now.monotonic + IDLE_CHECK_INTERVAL,
             next_clock_check: now.monotonic,
+            is_handing_over: false,
             traffic_bytes_at_idle_check: 0,
             halt: None,
             is_output_closed: false,
@@ -372,16 +375,18 @@ impl Driver {
                     Some(successors) => self.node.protocol.start_drain(successors),
                     None => self.node.protocol.set_leaving(false),
                 }
-                _ = reply.send(Ok(self.get_drain_status()));
+                _ = reply.send(Ok(self.report_drain_status()));
             }
-            Command::GetDrainStatus(reply) => _ = reply.send(self.get_drain_status()),
+            Command::GetDrainStatus(reply) => _ = reply.send(self.report_drain_status()),
             Command::Shutdown => return ControlFlow::Break(Ok(())),
         }
         ControlFlow::Continue(())
     }
 
-    fn get_drain_status(&self) -> DrainStatus {
-        add_store_faults(self.node.protocol.get_drain_status(), &self.node.store)
+    fn report_drain_status(&mut self) -> DrainStatus {
+        let status = add_store_faults(self.node.protocol.get_drain_status(), &self.node.store);
+        self.is_handing_over = status.successors.is_some() && !status.is_drained;
+        status
     }
 
     fn get_status(&self) -> NodeStatus {
@@ -444,11 +449,8 @@ impl Driver {
     fn review_date(&mut self, max_error_ms: Option<u64>) {
         let Some(meter) = &mut self.node.upload_meter else { return };
         let is_synchronized = max_error_ms.is_some_and(|error_ms| error_ms <= MAX_DATE_ERROR_MS);
-        let verdict = is_synchronized.then_some(true);
-        match verdict.or_else(|| self.node.protocol.is_time_shared_by_peers(self.now, MAX_DATE_ERROR_MS)) {
-            Some(true) => meter.confirm_time(self.now),
-            Some(false) => meter.is_date_refuted = true,
-            None => {}
+        if is_synchronized || self.node.protocol.is_time_shared_by_peers(self.now, MAX_DATE_ERROR_MS) {
+            meter.confirm_time(self.now);
         }
     }
 
@@ -456,13 +458,18 @@ impl Driver {
         let Some(meter) = &mut self.node.upload_meter else { return };
         let uploaded_bytes = self.node.transport.get_counters().get_uploaded_bytes();
         meter.add_uploads(self.now, uploaded_bytes);
-        let quota = meter.compute_quota(self.now);
+        let mut quota = meter.compute_quota(self.now);
         if let Some(is_paused) = meter.review_state(quota) {
             self.node.protocol.set_at_upload_limit(is_paused);
         }
         // A halted node learns of no further save.
-        let is_exempt = self.node.protocol.is_leaving() || self.halt.is_some();
-        self.node.transport.set_upload_quota(if is_exempt { UploadQuota::UNLIMITED } else { quota });
+        if self.is_handing_over || self.halt.is_some() {
+            quota = UploadQuota::UNLIMITED;
+        } else if self.node.protocol.is_leaving() {
+            // The status of a finished drain depends on the connections to its successors.
+            quota.traffic_end = UploadQuota::UNLIMITED.traffic_end;
+        }
+        self.node.transport.set_upload_quota(quota);
         if let Some(record) = meter.start_save(self.now) {
             let commands = self.node.handle.commands.clone();
             record.save(&self.node.executor, move |is_saved| {

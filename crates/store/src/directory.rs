@@ -32,6 +32,8 @@ struct FileLengths {
     total_bytes: u64,
 }
 
+type OpenFiles = BTreeMap<PathBuf, Box<dyn FileHandle>>;
+
 pub(crate) struct Directory {
     pub file_system: Arc<dyn FileSystem>,
     pub root: PathBuf,
@@ -43,7 +45,7 @@ pub(crate) struct Directory {
     unsynced_subdirectories: Mutex<BTreeSet<&'static str>>,
     /// The open files that a rename has replaced, by subdirectory and path, until that rename is durable. With
     /// `data=writeback`, ext4 can discard the blocks of a closed one before it commits the rename.
-    replaced_files: Mutex<BTreeMap<&'static str, BTreeMap<PathBuf, Box<dyn FileHandle>>>>,
+    replaced_files: Mutex<BTreeMap<&'static str, OpenFiles>>,
     /// The payload of `format`, while a full disk postpones the migration. No other file is created before it.
     pub pending_format: Mutex<Option<Vec<u8>>>,
 }

@@ -168,6 +168,28 @@ fn node_at_its_monthly_upload_limit_serves_nothing_and_is_no_holder_also_after_a
 }
 
 #[test]
+fn upload_limit_yields_to_a_drain_only_until_that_has_ended() {
+    const LIMIT_BYTES: u64 = 4 << 20;
+    let workspace = Workspace::new(BLOCK_COUNT);
+    let source = start_source(&workspace, BLOCK_COUNT, &format!("--monthly-upload-limit {LIMIT_BYTES}"));
+    let seed = source.listen_address;
+    let mut successor = RunningNode::start(
+        workspace.create_node_command(&format!("node --data-dir successor --peer {seed}")),
+    );
+    let arguments = format!(
+        "drain --api {} --successor {} --timeout-s 120",
+        source.api_address, successor.listen_address
+    );
+    run_expecting(&mut workspace.create_command(&arguments), 0, "");
+    successor.stop(Signal::TERM);
+    let drained_bytes = get_byte_count(&source, "monthly_uploaded_bytes");
+    assert!(drained_bytes > LIMIT_BYTES, "{drained_bytes}");
+    let arguments = format!("rebuild --data-dir joiner --timeout-s 3 --peer {seed}");
+    run_expecting(&mut workspace.create_node_command(&arguments), 3, "");
+    assert!(get_byte_count(&source, "monthly_uploaded_bytes") < drained_bytes + (1 << 20));
+}
+
+#[test]
 #[ignore = "uploads 480 MiB"]
 fn node_uses_15_16_of_a_large_monthly_upload_limit() {
     const LIMIT_BYTES: u64 = 512 << 20;

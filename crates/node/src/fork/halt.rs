@@ -25,7 +25,7 @@ use crate::clock::read_clocks;
 
 const RESERVE_FILE_NAME: &str = "fork-evidence.reserve";
 const RETIRED_FILE_NAME: &str = "fork-evidence.retired";
-/// A postcard [`HeaderBatch`].
+/// In postcard, the next height of the held chain at that time, and a [`HeaderBatch`].
 const RETIRED_BLOB: &str = "retired-fork";
 /// Enough for two certificates of 150 validators.
 const RESERVE_BYTES: usize = 32 << 10;
@@ -88,8 +88,10 @@ impl Fork {
             tracing::error!("cannot write {}: {error}; fork evidence:\n{}", path.display(), self.evidence);
         }
         if !matches!(store.read_blob(RETIRED_BLOB), Ok(Some(_)))
-            && let Err(error) =
-                store.write_blob(RETIRED_BLOB, &postcard::to_vec(batch).expect("a batch always serializes"))
+            && let Err(error) = store.write_blob(
+                RETIRED_BLOB,
+                &postcard::to_vec(&(store.get_next_height(), batch)).expect("a batch always serializes"),
+            )
         {
             tracing::error!("cannot store the headers of the fork: {error}");
         }
@@ -98,7 +100,11 @@ impl Fork {
 
 /// Returns the stored fork of retired validators if it must now halt the node. A fast clock may have ended their period.
 fn find_misjudged_fork(ledger: &dyn Ledger, store: &Store) -> Option<Fork> {
-    let batch = postcard::from_bytes(&store.read_blob(RETIRED_BLOB).ok()??).ok()?;
+    let (next_height, batch): (u64, _) = postcard::from_bytes(&store.read_blob(RETIRED_BLOB).ok()??).ok()?;
+    // A kill or damage may have taken the handover that retired its validators.
+    if store.get_next_height() < next_height || store.get_anchored_heights().overlaps(&(0..next_height)) {
+        return None;
+    }
     let fork = Fork::find(ledger, store, &batch).ok()??;
     (fork.must_halt() && fork.find_contradicted_pin(ledger, store).is_none()).then_some(fork)
 }

@@ -139,8 +139,11 @@ impl Mapping {
     /// Whether the router shows that the mapping needs no renewal yet. PCP and NAT-PMP have no such query.
     pub(super) async fn is_current(&self) -> bool {
         let Lease::Upnp(device) = &self.lease else { return false };
-        self.granted_at.elapsed() < MAX_UPNP_RENEWAL_INTERVAL
-            && device.query_owner(self.external_port).await == Some(upnp::Owner::ThisNode)
+        match device.query_owner(self.external_port).await {
+            Some(upnp::Owner::ThisNode) => self.granted_at.elapsed() < MAX_UPNP_RENEWAL_INTERVAL,
+            // A renewal would forget whether this node has added that permanent entry.
+            owner => owner == Some(upnp::Owner::Unknown),
+        }
     }
 
     pub(super) async fn remove(self) -> Result<(), Error> {

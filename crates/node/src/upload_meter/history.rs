@@ -14,7 +14,7 @@ use cistern_store::{Store, StoreError};
 use crate::executor::Executor;
 
 const BLOB: &str = "uploads";
-/// It is read if an overwrite has torn the other.
+/// It is read if the other is torn or damaged.
 const COPY_BLOB: &str = "uploads-copy";
 pub(super) const MS_PER_DAY: u64 = 86_400_000;
 /// With today, these cover any 31 days.
@@ -61,9 +61,7 @@ impl UploadHistory {
         let fields = (&self.daily_bytes, self.clock_ms, self.undated_bytes);
         let bytes = postcard::to_vec(&fields).expect("integers always serialize");
         let Err(error) = store.write_blob(BLOB, &bytes) else {
-            if !matches!(store.read_blob(COPY_BLOB), Ok(Some(_))) {
-                _ = store.write_blob(COPY_BLOB, &bytes);
-            }
+            _ = store.write_blob(COPY_BLOB, &bytes);
             return Ok(());
         };
         _ = store.overwrite_blob(COPY_BLOB, &bytes);
@@ -123,6 +121,20 @@ impl UploadHistory {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn damaged_blob_loses_no_upload() {
+        let directory = tempfile::tempdir().unwrap();
+        let builder = cistern_ledger::reference::ChainBuilder::new(&Default::default()).unwrap();
+        let (store, mut history) =
+            (Store::open(&directory, builder.get_genesis()).unwrap(), UploadHistory::default());
+        for byte_count in [5, 7] {
+            history.add_bytes(byte_count);
+            history.write_blobs(&store).unwrap();
+        }
+        std::fs::write(directory.path().join("blobs").join(BLOB), "damaged").unwrap();
+        assert_eq!(UploadHistory::load(&store).sum_monthly_bytes(), 12);
+    }
 
     #[test]
     fn blob_of_an_earlier_release_is_read_and_that_release_reads_a_new_one() {

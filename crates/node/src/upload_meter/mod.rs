@@ -51,8 +51,6 @@ pub(crate) struct UploadMeter {
     pending_end: Option<u64>,
     next_save_at: Duration,
     has_save_failed: bool,
-    /// Whether peers have contradicted the wall clock since its last confirmation.
-    pub(crate) is_date_refuted: bool,
     state: State,
 }
 
@@ -87,7 +85,6 @@ impl UploadMeter {
         self.add_uploads(now, self.counted_bytes);
         let previous_day = self.history.get_today();
         self.history.confirm_time(now.unix_ms);
-        self.is_date_refuted = false;
         self.monthly_bytes = self.history.sum_monthly_bytes();
         if self.history.get_today() != previous_day {
             self.next_save_at = now.monotonic;
@@ -97,18 +94,16 @@ impl UploadMeter {
     /// Whether the node is at its limit only if the wall clock is wrong, as after a long stop.
     pub(crate) fn awaits_confirmation(&self, now: Now) -> bool {
         let pause_bytes = self.limit_bytes - self.limit_bytes / RESERVE_DIVISOR;
-        self.monthly_bytes >= pause_bytes
-            && !self.is_date_refuted
-            && self.history.sum_bytes_at(now.unix_ms) < pause_bytes
+        self.monthly_bytes >= pause_bytes && self.history.sum_bytes_at(now.unix_ms) < pause_bytes
     }
 
     pub(crate) fn compute_quota(&self, now: Now) -> UploadQuota {
         let margin_bytes = (self.limit_bytes / MARGIN_DIVISOR).min(MAX_MARGIN_BYTES);
-        // Half of the margin is for reaching the peers that can confirm the date.
-        let margin_bytes = if self.awaits_confirmation(now) { margin_bytes / 2 } else { margin_bytes };
+        // Each start may use half of the margin to reach the peers that can confirm the date.
+        let confirmation_end = if self.awaits_confirmation(now) { margin_bytes / 2 } else { 0 };
         UploadQuota {
             payloads_end: self.compute_end(self.limit_bytes / RESERVE_DIVISOR).min(self.saved_end),
-            traffic_end: self.compute_end(margin_bytes),
+            traffic_end: self.compute_end(margin_bytes).max(confirmation_end),
         }
     }
 

@@ -74,9 +74,18 @@ fn offline_node_reaches_peers_that_confirm_the_time_of_a_long_stop() {
     assert_eq!(update_meter(&mut meter, now, false, 0), Some(true));
     assert_eq!(meter.compute_quota(now).traffic_end, 2 << 20);
     assert_eq!(meter.compute_quota(create_now(0, FIRST_DAY + 2)).traffic_end, 0);
-    meter.is_date_refuted = true;
-    assert_eq!(meter.compute_quota(now).traffic_end, 0);
-    assert_eq!(update_meter(&mut meter, now, true, 1), Some(false));
+    update_meter(&mut meter, now, false, 2);
+    assert_eq!((meter.state, meter.compute_quota(now).traffic_end), (State::Offline, 2 << 20));
+    assert_eq!(update_meter(&mut meter, now, true, 2), Some(false));
+}
+
+#[test]
+fn node_beyond_its_limit_after_a_kill_reaches_peers_that_confirm_the_date() {
+    let (mut meter, now) = (create_meter(), create_now(0, FIRST_DAY));
+    update_meter(&mut meter, now, true, 1596);
+    let meter = UploadMeter::new(meter.start_save(now).unwrap(), LIMIT_BYTES);
+    assert!(meter.monthly_bytes > LIMIT_BYTES);
+    assert_eq!(meter.compute_quota(create_now(0, FIRST_DAY + 32)).traffic_end, 2 << 20);
 }
 
 #[test]

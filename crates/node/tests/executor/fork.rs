@@ -192,6 +192,30 @@ fn fork_of_retired_validators_halts_a_later_start_within_their_trusting_period()
 }
 
 #[test]
+fn fork_of_retired_validators_halts_no_start_that_has_lost_their_handover() {
+    let (held, branch) = (generate_chain(u64::MAX), generate_chain(50));
+    let mut harness = Harness::with_headers(&held);
+    harness.append_headers(0, branch.encode_headers(0..700)).unwrap_err();
+    let mut killed_harness = Harness::new(&held.genesis);
+    killed_harness.append_headers(0, held.encode_headers(0..100)).unwrap();
+    let blob = harness.store.read_blob("retired-fork").unwrap().unwrap();
+    killed_harness
+        .store
+        .write_blob("retired-fork", &blob)
+        .and_then(|()| killed_harness.store.sync())
+        .unwrap();
+    let directory = killed_harness.into_directory();
+    let config = ImportConfig {
+        genesis: held.genesis,
+        data_directory: directory.path().into(),
+        slice_id: None,
+        inputs: Vec::new(),
+        memory_limit_bytes: 0,
+    };
+    assert_eq!(import_blocks(config, |_| {}).unwrap().next_height, 100);
+}
+
+#[test]
 fn second_fork_of_retired_validators_does_not_replace_the_evidence_of_the_first() {
     let mut harness = Harness::with_headers(&generate_chain(u64::MAX));
     for fork_height in [50, 60] {

@@ -35,12 +35,12 @@ impl Protocol {
         self.peering.is_leaving()
     }
 
-    /// Whether most of the connected peers that have announced a time are within `max_error_ms` of `now`. `None` is a tie.
-    pub fn is_time_shared_by_peers(&self, now: Now, max_error_ms: u64) -> Option<bool> {
+    /// Whether most of the connected peers that have announced a time are within `max_error_ms` of `now`.
+    pub fn is_time_shared_by_peers(&self, now: Now, max_error_ms: u64) -> bool {
         let times = self.fetcher.peers.iter().map(|(_, peer)| peer.announcement.clock_unix_ms);
         let get_vote = |unix_ms: u64| if unix_ms.abs_diff(now.unix_ms) <= max_error_ms { 1 } else { -1 };
         let vote_sum: i32 = times.filter(|&unix_ms| unix_ms != 0).map(get_vote).sum();
-        (vote_sum != 0).then_some(vote_sum > 0)
+        vote_sum > 0
     }
 
     /// At its upload limit the node refuses every request, offers nothing, and asks its peers not to count it as a holder.

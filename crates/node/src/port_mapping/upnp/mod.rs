@@ -3,8 +3,10 @@
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, SocketAddrV4};
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
@@ -12,9 +14,9 @@ use http_body_util::{BodyExt, Limited};
 use hyper::header::{CONNECTION, CONTENT_TYPE, HOST};
 use hyper::{Request, client};
 use hyper_util::rt::TokioIo;
-use roxmltree::{Document, Node};
+use roxmltree::{Document, Node, ParsingOptions};
 use tokio::net::{TcpStream, UdpSocket};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 use url::{Host, Position, Url};
 
 use super::Error;
@@ -29,6 +31,7 @@ const SERVICE_TYPES: [&str; 3] = [
 const DESCRIPTION: &str = "Cistern";
 /// It exceeds the 3 s by which a device may delay its response to a search.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_SEARCH_RESPONSE_COUNT: usize = 64;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// The description of miniupnpd has under 4 KiB.
 const MAX_RESPONSE_BYTES: usize = 64 << 10;
@@ -44,6 +47,7 @@ pub(super) struct Device {
     control_url: Url,
     service_type: &'static str,
     local_address: SocketAddrV4,
+    has_added_port: AtomicBool,
 }
 
 /// Whose entry a router has for an external port.
@@ -51,17 +55,45 @@ pub(super) struct Device {
 pub(super) enum Owner {
     Nobody,
     ThisNode,
-    /// Another host or program, or the operator.
+    /// It is permanent, leads to this node, and has another description. The operator has added it, or the router has
+    /// replaced the description.
+    Unknown,
+    /// Another host or program.
     Other,
 }
 
 impl Device {
     /// The search is unicast, since a multicast one would let any host of the link answer.
     pub(super) async fn discover(gateway: SocketAddrV4, local_address: SocketAddrV4) -> Result<Self, Error> {
-        let location = timeout(SEARCH_TIMEOUT, search_location(gateway)).await;
-        let location = location.map_err(|_| format!("{gateway} does not answer the search"))??;
+        let (socket, deadline) = (send_search(gateway).await?, Instant::now() + SEARCH_TIMEOUT);
+        let (mut locations, mut error) =
+            (BTreeSet::new(), format!("{gateway} does not answer the search").into());
+        // A gateway can have several devices, and each answers.
+        for _ in 0..MAX_SEARCH_RESPONSE_COUNT {
+            let Ok(location) = timeout_at(deadline, receive_location(&socket, *gateway.ip())).await else {
+                break;
+            };
+            let location = location?;
+            if locations.insert(location.clone()) {
+                match Self::read_description(&location, *gateway.ip(), local_address).await {
+                    Ok(device) => return Ok(device),
+                    Err(cause) => error = cause,
+                }
+            }
+        }
+        Err(error)
+    }
+
+    async fn read_description(
+        location: &str,
+        gateway_ip: Ipv4Addr,
+        local_address: SocketAddrV4,
+    ) -> Result<Self, Error> {
+        let location = check_host(location.parse()?, gateway_ip)?;
         let text = send_request(&location, Request::get("/"), String::new()).await?;
-        let description = Document::parse(&text)?;
+        // Only the entities of a document type can exceed the bound on a response.
+        let options = ParsingOptions { allow_dtd: !text.contains("<!ENTITY"), ..ParsingOptions::default() };
+        let description = Document::parse_with_options(&text, options)?;
         let find_service = |node: Node| {
             let name = node.has_tag_name("service").then(|| find_text(node, "serviceType"))??;
             let service_type = SERVICE_TYPES.into_iter().find(|&service_type| service_type == name)?;
@@ -72,8 +104,8 @@ impl Device {
             .find_map(find_service)
             .ok_or("the device has no WAN connection service")?;
         let base_url = location.join(find_text(description.root(), "URLBase").unwrap_or_default())?;
-        let control_url = check_host(base_url.join(&path)?, *gateway.ip())?;
-        Ok(Self { control_url, service_type, local_address })
+        let control_url = check_host(base_url.join(&path)?, gateway_ip)?;
+        Ok(Self { control_url, service_type, local_address, has_added_port: AtomicBool::default() })
     }
 
     /// Maps the first of `external_ports` that the router accepts, and returns it.
@@ -84,8 +116,14 @@ impl Device {
     ) -> Result<u16, Error> {
         for &port in external_ports {
             // Some routers replace an entry instead of reporting the conflict.
-            if self.query_owner(port).await != Some(Owner::Other) && self.add_port(port, lifetime_s).await? {
-                return Ok(port);
+            match self.query_owner(port).await {
+                Some(Owner::Other) => {}
+                Some(Owner::Unknown) => return Ok(port),
+                _ if self.add_port(port, lifetime_s).await? => {
+                    self.has_added_port.store(true, Ordering::Relaxed);
+                    return Ok(port);
+                }
+                _ => {}
             }
         }
         Err(format!("the router refuses the external ports {external_ports:?}").into())
@@ -125,12 +163,18 @@ impl Device {
         let address = SocketAddrV4::new(ip.parse().ok()?, port.parse().ok()?);
         let is_manual = get_value("NewLeaseDuration") == Some("0")
             && get_value("NewPortMappingDescription").is_some_and(|text| !text.contains(DESCRIPTION));
-        Some(if address == self.local_address && !is_manual { Owner::ThisNode } else { Owner::Other })
+        Some(match address == self.local_address {
+            _ if address.ip().is_unspecified() => Owner::Nobody,
+            true if !is_manual => Owner::ThisNode,
+            true if get_value("NewEnabled") != Some("0") => Owner::Unknown,
+            _ => Owner::Other,
+        })
     }
 
     /// A deletion names only the external port, which a router that has restarted may have given to another host.
     pub(super) async fn remove_port(&self, external_port: u16, lifetime_s: u32) -> Result<(), Error> {
         let is_own = match self.query_owner(external_port).await {
+            Some(Owner::Unknown) => self.has_added_port.load(Ordering::Relaxed),
             Some(owner) => owner == Owner::ThisNode,
             None => self.add_port(external_port, lifetime_s).await?,
         };
@@ -180,26 +224,33 @@ impl Device {
     }
 }
 
-/// Returns the URL of the device description. A response may come from any port, but not from another host.
-async fn search_location(gateway: SocketAddrV4) -> Result<Url, Error> {
+async fn send_search(gateway: SocketAddrV4) -> Result<UdpSocket, Error> {
     let socket = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).await?;
-    for target in SEARCH_TARGETS {
-        let search = format!(
-            "M-SEARCH * HTTP/1.1\r\nHost:{gateway}\r\nST:urn:schemas-upnp-org:{target}\r\n\
-             Man:\"ssdp:discover\"\r\nMX:3\r\n\r\n"
-        );
-        socket.send_to(search.as_bytes(), gateway).await?;
+    // A device on libupnp answers a unicast search only if that names the multicast group.
+    for host in [gateway.to_string(), "239.255.255.250:1900".to_owned()] {
+        for target in SEARCH_TARGETS {
+            let search = format!(
+                "M-SEARCH * HTTP/1.1\r\nHost:{host}\r\nST:urn:schemas-upnp-org:{target}\r\n\
+                 Man:\"ssdp:discover\"\r\nMX:3\r\n\r\n"
+            );
+            socket.send_to(search.as_bytes(), gateway).await?;
+        }
     }
+    Ok(socket)
+}
+
+/// Returns the URL of the next device description. A response may come from any port, but not from another host.
+async fn receive_location(socket: &UdpSocket, gateway_ip: Ipv4Addr) -> Result<String, Error> {
     let mut buffer = [0; 1500];
     loop {
         let (byte_count, sender) = socket.recv_from(&mut buffer).await?;
         let response = String::from_utf8_lossy(&buffer[..byte_count]);
         let mut headers = response.lines().filter_map(|line| line.split_once(':'));
-        if sender.ip() == *gateway.ip()
+        if sender.ip() == gateway_ip
             && let Some((_, location)) =
                 headers.find(|(name, _)| name.trim().eq_ignore_ascii_case("location"))
         {
-            return check_host(location.trim().parse()?, *gateway.ip());
+            return Ok(location.trim().to_owned());
         }
     }
 }

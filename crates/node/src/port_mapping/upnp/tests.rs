@@ -18,7 +18,11 @@ const LIFETIME_S: u32 = 7200;
 
 #[derive(Default)]
 struct MockState {
+    prolog: &'static str,
     padding: String,
+    has_other_device: bool,
+    /// A search without it gets no response.
+    required_header: &'static str,
     /// The arguments of the `AddPortMapping` of each external port.
     entries: BTreeMap<u16, String>,
     refused_port: Option<(u16, u16)>,
@@ -33,9 +37,9 @@ async fn get_description(State(state): State<SharedState>) -> String {
     let mut state = state.lock();
     state.description_count += 1;
     format!(
-        "<root xmlns=\"urn:schemas-upnp-org:device-1-0\">{}<service><serviceType>{}</serviceType>\
+        "{}<root xmlns=\"urn:schemas-upnp-org:device-1-0\">{}<service><serviceType>{}</serviceType>\
          <controlURL>control</controlURL></service></root>",
-        state.padding, SERVICE_TYPES[0]
+        state.prolog, state.padding, SERVICE_TYPES[0]
     )
 }
 
@@ -77,9 +81,20 @@ async fn start_device(responder_ip: Ipv4Addr, device_ip: Ipv4Addr, state: &Share
     tokio::spawn(axum::serve(listener, router.with_state(state.clone())).into_future());
     let socket = UdpSocket::bind((GATEWAY_IP, 0)).await.unwrap();
     let address = SocketAddrV4::new(GATEWAY_IP, socket.local_addr().unwrap().port());
+    let (has_other_device, required_header) = {
+        let state = state.lock();
+        (state.has_other_device, state.required_header)
+    };
     tokio::spawn(async move {
         let responder = UdpSocket::bind((responder_ip, 0)).await.unwrap();
-        while let Ok((_, client)) = socket.recv_from(&mut [0; 1500]).await {
+        let mut buffer = [0; 1500];
+        while let Ok((byte_count, client)) = socket.recv_from(&mut buffer).await {
+            if !String::from_utf8_lossy(&buffer[..byte_count]).contains(required_header) {
+                continue;
+            }
+            if has_other_device {
+                responder.send_to(response.replace("/root", "/other").as_bytes(), client).await.unwrap();
+            }
             responder.send_to(response.as_bytes(), client).await.unwrap();
         }
     });
@@ -155,5 +170,39 @@ async fn permanent_entry_of_the_operator_is_not_replaced() {
     let device = discover_device(&state, 2).await.unwrap();
     device.add_first_free_port(&[PORT], 0).await.unwrap();
     state.lock().entries.values_mut().for_each(|entry| *entry = entry.replace(DESCRIPTION, "manual"));
-    assert_eq!(device.add_first_free_port(&[PORT, 40_000], LIFETIME_S).await.unwrap(), 40_000);
+    let entries = state.lock().entries.clone();
+    let later_device = discover_device(&state, 2).await.unwrap();
+    assert_eq!(later_device.add_first_free_port(&[PORT, 40_000], LIFETIME_S).await.unwrap(), PORT);
+    later_device.remove_port(PORT, LIFETIME_S).await.unwrap();
+    assert_eq!(state.lock().entries, entries);
+    // To the process that has added the entry, the router has replaced its description.
+    device.remove_port(PORT, LIFETIME_S).await.unwrap();
+    assert!(state.lock().entries.is_empty());
+}
+
+#[tokio::test]
+async fn entry_without_an_address_is_free() {
+    let state = SharedState::default();
+    let entry = "<NewInternalClient>0.0.0.0</NewInternalClient><NewInternalPort>0</NewInternalPort>";
+    state.lock().entries.insert(PORT, entry.to_owned());
+    assert_eq!(discover_device(&state, 2).await.unwrap().query_owner(PORT).await, Some(Owner::Nobody));
+}
+
+#[tokio::test]
+async fn document_type_is_accepted_without_entities() {
+    for (prolog, is_accepted) in [("<!DOCTYPE root>", true), ("<!DOCTYPE root [<!ENTITY a \"b\">]>", false)] {
+        let state = Arc::new(Mutex::new(MockState { prolog, ..MockState::default() }));
+        assert_eq!(discover_device(&state, 2).await.is_ok(), is_accepted, "{prolog}");
+    }
+}
+
+#[tokio::test]
+async fn device_is_found_behind_another_and_by_the_multicast_host() {
+    let state = Arc::new(Mutex::new(MockState { has_other_device: true, ..MockState::default() }));
+    discover_device(&state, 2).await.unwrap();
+    let state = Arc::new(Mutex::new(MockState {
+        required_header: "Host:239.255.255.250:1900",
+        ..MockState::default()
+    }));
+    discover_device(&state, 2).await.unwrap();
 }

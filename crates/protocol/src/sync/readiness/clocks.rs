@@ -121,7 +121,7 @@ impl Vote {
     }
 
     fn is_recent(&self, now: Now) -> bool {
-        self.is_connected || now.monotonic <= self.connected_at + RECENT_VOTE_AGE
+        self.is_connected || self.is_drawn(now) && now.monotonic <= self.connected_at + RECENT_VOTE_AGE
     }
 
     /// Whether the voter is active, and no dial has shown that it has left.
