@@ -7,4 +7,6 @@
   the pin themselves.
 - **Cost:** one small write for each sync while the tip is below a pin.
 - **Left:** after a kill between the write of further headers and that record, the node withholds its blocks until headers link the pin again.
+  `kill_below_pin_hides_confirmed_blocks.py` is expected to fail. Accepting any descendant of the recorded tip would close that, but would serve an abandoned branch after an
+  earlier release had extended the directory without the pin. The record would have to precede each sync of the headers.
 - **Tests:** `blocks_below_a_linked_pin_are_served_after_a_restart_while_the_tip_is_unchanged`, `checks/regressions/restart_below_pin_hides_confirmed_blocks.py`.
