@@ -6,3 +6,5 @@
 - **Fix:** the [repair from the files](archive_keeps_damaged_headers.md).
 - **Test:** `damaged_certificates_are_restored_from_the_archive` in `crates/node/tests/node/archive.rs`, and the script.
 - **Still open:** of overlapping files, only the indexed copy of a record is read. A certificate that only another copy has must come from a peer.
+  The index has one position for each height, so a fix needs a second index or a scan of all files for each repair.
+  `certificate_that_only_an_overlapping_file_has_is_restored` is its expected failure.

@@ -8,5 +8,5 @@
   files are, further ones fail at once, and peers get `Busy`. Passes and the signer have their own threads, and wait without a limit. Every read is
   monitored, so `local_error` follows after 30 s.
 - **Test:** `hung_archive_is_reported_and_does_not_stop_new_blocks` in `crates/node/tests/node/archive.rs`, and the script.
-- **Cost:** a thread switch for each raw body from an archive. A read that takes over 2 s must be requested again, and then finds the page cache.
+- **Cost:** a thread switch for each raw body from an archive. The 2 s made [a slow archive unreadable](slow_archive_is_unreadable.md), so most callers now wait 30 s.
 - **Rejected:** a separate worker for requests of archived heights. Its hung responses would keep their upload slots and the body permit.

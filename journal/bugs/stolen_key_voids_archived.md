@@ -19,3 +19,6 @@
   not seen.
 - **Still open:** signers whose generations differ, as after a replacement, have no such protection. Once a key that has retracted is replaced, a
   stolen key and a replay can revive the retracted entries, which were saved. Nodes of 0.3.0 keep the bug.
+  Generations are the only order among statements, and each key has its own. Counting a superseded statement beside another generation would let
+  one key and a replay undo an honest retraction, and counting a removed key's retraction would give that key a vote again. A fix needs statements
+  that name the other keys' generations, which is a new format. Both cases have an expected failure in `crates/code`.

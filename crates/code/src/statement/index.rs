@@ -77,6 +77,8 @@ pub struct StatementIndex {
     signed: BTreeMap<PublicKey, [SignedIndices; Topic::ALL.len()]>,
     disabled_keys: BTreeMap<PublicKey, Refutation>,
     attested: [RangeSet<u64>; Topic::ALL.len()],
+    /// The attested indices whose digest over `threshold` keys uphold.
+    spared: [RangeSet<u64>; Topic::ALL.len()],
     /// The keys and generations of which a superseded statement could attest further entries of a page.
     disputes: BTreeMap<PageId, BTreeSet<(PublicKey, u64)>>,
     /// The manifests that would be attested with keys which the genesis file no longer lists.
@@ -124,19 +126,9 @@ impl StatementIndex {
 
     /// Returns the attested indices of `topic` that the removal of one key can void.
     pub fn list_indices_without_spare(&self, topic: Topic) -> RangeSet<u64> {
-        // The element at `n` has the indices that over `n` keys have signed.
-        let mut indices_by_count = vec![RangeSet::new(); self.threshold + 1];
-        for (_, topics) in self.signed.iter().filter(|(key, _)| self.is_enabled(key)) {
-            let signed = &topics[topic as usize].indices;
-            for count in (1..=self.threshold).rev() {
-                let indices = &indices_by_count[count - 1] & signed;
-                indices_by_count[count].extend(indices);
-            }
-            indices_by_count[0].extend(signed.iter().cloned());
-        }
         self.get_attested(topic)
             .iter()
-            .flat_map(|indices| indices_by_count[self.threshold].gaps(indices))
+            .flat_map(|indices| self.spared[topic as usize].gaps(indices))
             .collect()
     }
 
@@ -191,15 +183,21 @@ impl StatementIndex {
         } else {
             statements.extend(superseded.pop_if(|held| self.has_current_generation(held)));
         }
+        // The first count omits the key's newest statement, since a stolen key can repeat entries there and then drop them.
         let count_attested = |superseded: Option<&Statement>| {
-            self.find_attested(&Vec::from_iter(superseded.into_iter().chain(&statements).cloned())).len()
+            [false, true].map(|has_newest| {
+                let others = statements.iter().filter(|held| has_newest || held.key != key);
+                self.find_attested(&Vec::from_iter(superseded.into_iter().chain(others).cloned())).len()
+            })
         };
         // Of equal ones the oldest stays, since the statements of the other keys may be yet to arrive.
         let mut retained =
             (superseded.into_iter().rev().filter(|held| !self.is_voided(page.topic, held.generation)))
                 .max_by_key(|held| count_attested(Some(held)));
         if !is_newest {
-            if count_attested(Some(statement)) <= count_attested(retained.as_ref()) {
+            let (counts, retained_counts) =
+                (count_attested(Some(statement)), count_attested(retained.as_ref()));
+            if counts[0] < retained_counts[0] || counts[1] <= retained_counts[1] {
                 return Ok(false);
             }
             retained = Some(statement.clone());
@@ -350,6 +348,15 @@ impl StatementIndex {
                 self.orphaned_epochs.remove(page.get_indices());
                 self.orphaned_epochs.extend(epochs);
             }
+            let current = Vec::from_iter(self.iter_current(&statements));
+            let has_spare = |&(&index, digest): &(&u64, &Digest)| {
+                current.iter().filter(|held| held.entries.get(&(index as u8)) == Some(digest)).count()
+                    > self.threshold
+            };
+            let spared_indices =
+                RangeSet::from_iter(entries.iter().filter(has_spare).map(|(&index, _)| index..index + 1));
+            self.spared[page.topic as usize].remove(page.get_indices());
+            self.spared[page.topic as usize].extend(spared_indices);
             let attested = &mut self.attested[page.topic as usize];
             attested.remove(page.get_indices());
             attested.extend(entries.into_keys().map(|index| index..index + 1));

@@ -59,6 +59,20 @@ impl Replica {
     }
 }
 
+impl Replica {
+    /// Inserts a first page that has the digest `[1; 32]` at `offsets`, whatever the key has signed before.
+    fn insert_page(&mut self, key_index: u8, generation: u64, offsets: Range<u8>) {
+        let (secret, page) = (create_key(key_index), PageId { topic: Topic::Archived, number: 0 });
+        let (key, entries) =
+            (secret.verifying_key().to_bytes(), offsets.map(|offset| (offset, [1; 32])).collect());
+        let mut statement = Statement { key, page, generation, entries, signature: Default::default() };
+        let message = statement.build_message(self.genesis.ledger.get_chain_id());
+        statement.signature = secret.sign(&message).to_bytes().to_vec().into();
+        let statement = VerifiedStatement::verify(&self.genesis, statement).unwrap();
+        self.index.insert(&statement, &mut self.pages).unwrap();
+    }
+}
+
 fn list_attested(index: &StatementIndex) -> Vec<(u64, u64)> {
     index.get_attested(Topic::Archived).iter().map(|indices| (indices.start, indices.end)).collect()
 }
@@ -118,6 +132,63 @@ fn one_key_does_not_void_what_a_threshold_has_signed() {
     );
     replica.sign_entries(1, 0..0, 0, Some(0..600));
     assert_eq!(list_attested(&replica.index), []);
+}
+
+/// Keys 0 and 1 sign two entries, and key 1 signs `new_count` more. Returns whether key 0 then fails to void the two.
+fn are_entries_kept_beside_new_ones(new_count: u8) -> bool {
+    let mut replica = Replica::new();
+    replica.insert_page(0, 0, 0..2);
+    replica.insert_page(1, 0, 0..2 + new_count);
+    for (generation, offsets) in [(0, 2..10), (1, 0..2), (0, 2..10), (u64::MAX, 0..0)] {
+        replica.insert_page(0, generation, offsets);
+    }
+    replica.index.get_attested(Topic::Archived).gaps(&(0..2)).next().is_none()
+}
+
+#[test]
+fn one_key_does_not_evict_its_superseded_statement_by_repeating_it() {
+    assert!(are_entries_kept_beside_new_ones(1));
+}
+
+#[test]
+#[should_panic(expected = "known issue: stolen_key_evicts_superseded")]
+fn one_key_does_not_trade_attested_entries_for_more_new_ones() {
+    assert!(are_entries_kept_beside_new_ones(3), "known issue: stolen_key_evicts_superseded");
+}
+
+#[test]
+#[should_panic(expected = "known issue: stolen_key_voids_archived")]
+fn one_key_does_not_void_what_two_generations_have_signed() {
+    let mut replica = Replica::new();
+    replica.insert_page(0, 1, 0..2);
+    replica.insert_page(1, 0, 0..2);
+    assert_eq!(list_attested(&replica.index), [(0, 2)]);
+    replica.insert_page(0, 2, 0..0);
+    assert_eq!(list_attested(&replica.index), [(0, 2)], "known issue: stolen_key_voids_archived");
+}
+
+#[test]
+#[should_panic(expected = "known issue: stolen_key_voids_archived")]
+fn one_key_does_not_revive_retracted_entries_after_a_replacement() {
+    let mut replica = Replica::new();
+    for (generation, offsets) in [(0, 0..2), (1, 0..0)] {
+        (0..2).for_each(|key_index| replica.insert_page(key_index, generation, offsets.clone()));
+    }
+    replica.genesis = create_genesis(0, 1..4);
+    replica.index = StatementIndex::load(&replica.genesis, BTreeMap::new(), &replica.pages).unwrap();
+    replica.insert_page(2, 0, 0..2);
+    assert_eq!(list_attested(&replica.index), []);
+    replica.insert_page(1, 0, 0..2);
+    assert_eq!(list_attested(&replica.index), [], "known issue: stolen_key_voids_archived");
+}
+
+#[test]
+fn only_the_attested_digest_counts_as_a_spare_signature() {
+    let mut replica = Replica::new();
+    (0..2).for_each(|key_index| _ = replica.sign_entries(key_index, 0..600, 1, None));
+    replica.sign_entries(2, 0..300, 2, None);
+    replica.sign_entries(2, 300..500, 1, None);
+    assert_eq!(Vec::from_iter(replica.index.list_indices_without_spare(Topic::Archived)), [0..300, 500..600]);
 }
 
 #[test]

@@ -7,6 +7,7 @@ use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cistern_code::{Buffer, BufferPool};
 use cistern_ledger::{Ledger, Parsed, RecordPrefix};
@@ -66,13 +67,12 @@ impl ArchiveFiles {
     pub(crate) fn read_with_timeout<T: Send + 'static>(
         self: &Arc<Self>,
         height: u64,
+        timeout: Duration,
         read: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> Result<T, StoreError> {
         let (files, file_index) = (self.clone(), self.get_file_index(height));
-        (self.timed_reader.run_read(file_index, move || read(&files))).map_err(|error| StoreError::Io {
-            operation: "read",
-            path: self.paths[file_index].clone(),
-            error,
+        (self.timed_reader.run_read(file_index, timeout, move || read(&files))).map_err(|error| {
+            StoreError::Io { operation: "read", path: self.paths[file_index].clone(), error }
         })
     }
 

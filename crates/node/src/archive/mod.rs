@@ -24,6 +24,7 @@ pub(crate) use self::files::ArchiveFault;
 use self::files::ArchiveFiles;
 use self::header_cache::HeaderCache;
 use self::memory::ArchiveMemory;
+pub(crate) use self::timeout::{LONG_READ_TIMEOUT, SHORT_READ_TIMEOUT};
 use crate::config::NodeConfig;
 use crate::error::NodeError;
 use crate::import::ImportError;

@@ -2,19 +2,19 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use cistern_code::{
     Buffer, BufferPool, DropletId, LayoutError, SLICE_DROPLET_COUNT, VerifiedDroplet, hash_droplets,
 };
 use cistern_protocol::{ClientGroup, CopyId, LocalError, Outcome, Pass, PassSchedule, Refusal, Request};
 use cistern_store::StoreError;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rayon::prelude::*;
 
 use super::context::{Context, HostError};
 use super::job_state::{ArchiveServer, EncodedSlice};
-use crate::archive::Archive;
+use crate::archive::{Archive, LONG_READ_TIMEOUT, SHORT_READ_TIMEOUT};
 use crate::encoding::encode_bodies;
 use crate::worker::Worker;
 
@@ -29,6 +29,8 @@ impl ArchiveServer {
             pool: BufferPool::new().with_resident_limit(memory.byte_count),
             worker: Worker::new("archive", 1),
             is_task_queued: AtomicBool::new(false),
+            long_read_permit: Mutex::default(),
+            body_permit: Mutex::default(),
             started_at: Instant::now(),
             archive,
         }
@@ -125,8 +127,30 @@ impl Context {
             || self.store.get_raw_heights().contains(&height)
     }
 
-    /// Reads a verified body from the store, or else from the archive.
-    pub(super) fn find_body(&self, height: u64) -> Result<Option<Buffer>, StoreError> {
+    /// Returns the archive's server if the body at `height` would be read from its files.
+    fn find_archive_server(&self, height: u64) -> Option<&ArchiveServer> {
+        (self.archive.as_ref()).filter(|server| {
+            server.archive.has_height(height) && !self.store.get_raw_heights().contains(&height)
+        })
+    }
+
+    /// Returns the timeout of a peer's request for the body at `height`, and a guard to keep until the request is answered.
+    /// One request at a time gets the long timeout, so that a hung disk leaves the other threads to new blocks.
+    pub(super) fn select_serve_timeout(&self, height: u64) -> (Duration, Option<MutexGuard<'_, ()>>) {
+        let guard = self.find_archive_server(height).and_then(|server| server.long_read_permit.try_lock());
+        (if guard.is_some() { LONG_READ_TIMEOUT } else { SHORT_READ_TIMEOUT }, guard)
+    }
+
+    /// Like [`Self::acquire_body_permit`], for a call of [`Self::find_body`] with `height` and `timeout`.
+    pub(super) fn acquire_read_permit(&self, height: u64, timeout: Duration) -> Option<MutexGuard<'_, ()>> {
+        match self.find_archive_server(height).filter(|_| timeout > SHORT_READ_TIMEOUT) {
+            Some(server) => self.needs_body_permit().then(|| server.body_permit.lock()),
+            None => self.acquire_body_permit(),
+        }
+    }
+
+    /// Reads a verified body from the store, or else from the archive within `timeout`.
+    pub(super) fn find_body(&self, height: u64, timeout: Duration) -> Result<Option<Buffer>, StoreError> {
         let archive = self.options.archive.as_ref().filter(|archive| archive.has_height(height));
         let archive = match (self.store.read_body(height, &self.pool)?, archive) {
             (None, Some(archive)) => archive,
@@ -134,8 +158,8 @@ impl Context {
         };
         let (header, files) = (archive.load_header(&self.store, height)?, &archive.files);
         let pool = self.pool.clone();
-        let result =
-            files.read_with_timeout(height, move |files| files.read_unchecked_body(height, &pool))?;
+        let result = files
+            .read_with_timeout(height, timeout, move |files| files.read_unchecked_body(height, &pool))?;
         let result = result.and_then(|body| {
             let result = self.genesis.ledger.verify_body(&header, &body);
             result.map(|_| body).map_err(|cause| files.describe_fault(height, cause))
@@ -149,10 +173,11 @@ impl Context {
         height: u64,
         offset: u64,
         target: &mut [u8],
+        timeout: Duration,
     ) -> Option<()> {
         (self.store.read_unchecked_body_range(height, offset, target)).or_else(|| {
             let (files, mut bytes) = (&self.options.archive.as_ref()?.files, self.pool.take(target.len()));
-            let result = files.read_with_timeout(height, move |files| {
+            let result = files.read_with_timeout(height, timeout, move |files| {
                 files.read_unchecked_range(height, offset, &mut bytes).map(|()| bytes)
             });
             target.copy_from_slice(&result.ok()?.ok()?);

@@ -11,7 +11,7 @@ use rangemap::RangeSet;
 
 use super::chain;
 use super::context::Context;
-use crate::archive::Archive;
+use crate::archive::{Archive, LONG_READ_TIMEOUT};
 use crate::import::build_chain_batch;
 use crate::worker::Worker;
 
@@ -71,10 +71,9 @@ impl ArchiveRepair<'_> {
     }
 
     fn read_prefix(&self, height: u64) -> RepairResult<RecordPrefix> {
-        Ok(self
-            .archive
-            .files
-            .read_with_timeout(height, move |files| files.read_unchecked_prefix(height))??)
+        Ok(self.archive.files.read_with_timeout(height, LONG_READ_TIMEOUT, move |files| {
+            files.read_unchecked_prefix(height)
+        })??)
     }
 
     /// Stores the headers from `damaged_height` on, or lowers an anchor that is too far from it, as header sync does.

@@ -18,7 +18,7 @@ use super::job_state::{ArchiveServer, CachedShardResponse, PieceCache, ScheduleS
 use super::read_buffer::ReadBuffer;
 use super::staging::StagedHeaders;
 use super::{ExecutorOptions, Report};
-use crate::archive::ArchiveFault;
+use crate::archive::{ArchiveFault, LONG_READ_TIMEOUT};
 use crate::directory::is_slice_id_assigned;
 use crate::encoding::read_layout;
 use crate::seeds::ADDRESS_BOOK_BLOB;
@@ -257,18 +257,21 @@ impl Context {
 
     /// Waits for the memory that the budget reserves for processing one body, unless blocks are small.
     pub(super) fn acquire_body_permit(&self) -> Option<MutexGuard<'_, ()>> {
-        let concurrent_bytes = self.options.decode_budget_bytes / CONCURRENT_BODY_DIVISOR;
-        (self.genesis.ledger.get_max_block_bytes() > concurrent_bytes).then(|| self.body_permit.lock())
+        self.needs_body_permit().then(|| self.body_permit.lock())
+    }
+
+    pub(super) fn needs_body_permit(&self) -> bool {
+        self.genesis.ledger.get_max_block_bytes() > self.options.decode_budget_bytes / CONCURRENT_BODY_DIVISOR
     }
 
     /// Like [`read_body`](Self::read_body), with the permit. The caller must not hold it already.
     pub(super) fn read_exclusive_body(&self, height: u64) -> Result<impl AsRef<[u8]>, HostError> {
-        let permit = self.acquire_body_permit();
+        let permit = self.acquire_read_permit(height, LONG_READ_TIMEOUT);
         Ok(ExclusiveBody { body: self.read_body(height)?, _permit: permit })
     }
 
     pub(super) fn read_body(&self, height: u64) -> Result<Buffer, HostError> {
-        self.find_body(height)?.ok_or(HostError::MissingBody { height })
+        self.find_body(height, LONG_READ_TIMEOUT)?.ok_or(HostError::MissingBody { height })
     }
 }
 

@@ -27,6 +27,10 @@ pub(super) struct ArchiveServer {
     pub(super) pool: BufferPool,
     pub(super) worker: Worker,
     pub(super) is_task_queued: AtomicBool,
+    /// Held by the one `serve` thread that may wait for a slow disk.
+    pub(super) long_read_permit: Mutex<()>,
+    /// Replaces the body permit during a long read, since new blocks need that one.
+    pub(super) body_permit: Mutex<()>,
     pub(super) started_at: Instant,
 }
 

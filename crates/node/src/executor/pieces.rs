@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use cistern_code::Buffer;
@@ -162,7 +163,8 @@ pub(super) fn read_piece(context: &Context, height: u64, index: u8) -> Result<Op
     {
         return Ok(Some(context.pool.take_copy(payload)));
     }
-    if let Some(payload) = read_proven_piece(context, height, index) {
+    let (timeout, _guard) = context.select_serve_timeout(height);
+    if let Some(payload) = read_proven_piece(context, height, index, timeout) {
         return Ok(Some(payload));
     }
     if !context.has_raw_body(height) {
@@ -170,25 +172,25 @@ pub(super) fn read_piece(context: &Context, height: u64, index: u8) -> Result<Op
     }
     let header = context.store.read_headers(height..height + 1)?.remove(0);
     let Some((layout, _)) = locate_piece(context, &header, index) else { return Ok(None) };
-    let _permit = context.acquire_body_permit();
+    let _permit = context.acquire_read_permit(height, timeout);
     // If the piece above failed its proof, this read reports the damage.
-    let Some(body) = context.find_body(height)? else { return Ok(None) };
+    let Some(body) = context.find_body(height, timeout)? else { return Ok(None) };
     if let Ok(proofs) =
         context.genesis.ledger.prove_ranges(&header, &body, &Vec::from_iter(layout.iter_ranges()))
     {
         context.pieces.insert_proofs(context, header, proofs);
     }
-    Ok(read_proven_piece(context, height, index))
+    Ok(read_proven_piece(context, height, index, timeout))
 }
 
 /// Reads only the piece's bytes. Its cached proof checks them in place of the checksum of the whole body.
-fn read_proven_piece(context: &Context, height: u64, index: u8) -> Option<Buffer> {
+fn read_proven_piece(context: &Context, height: u64, index: u8, timeout: Duration) -> Option<Buffer> {
     let body =
         context.pieces.proven_bodies.lock().iter().rfind(|body| body.header.height == height).cloned()?;
     let (_, range) = locate_piece(context, &body.header, index)?;
     let (data_bytes, proof) = ((range.end - range.start) as usize, &body.proofs[usize::from(index)]);
     let mut payload = context.pool.take(data_bytes + proof.len());
-    context.read_unchecked_body_range(height, range.start, &mut payload[..data_bytes])?;
+    context.read_unchecked_body_range(height, range.start, &mut payload[..data_bytes], timeout)?;
     payload[data_bytes..].copy_from_slice(proof);
     verify_payload(context, &body.header, range, &payload).is_ok().then_some(payload)
 }

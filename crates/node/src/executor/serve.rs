@@ -194,13 +194,14 @@ fn read_bodies(context: &Context, heights: Range<u64>) -> ReadResult {
     if body_bytes > MAX_WHOLE_BODY_BYTES && (has_pieces || heights.end - heights.start > 1) {
         return Ok(None);
     }
+    let (timeout, _guard) = context.select_serve_timeout(heights.start);
     if heights.end - heights.start == 1 {
-        return context.find_body(heights.start);
+        return context.find_body(heights.start, timeout);
     }
     let mut payload = context.pool.take(MAX_BODY_BATCH_BYTES as usize);
     let mut byte_count = 0;
     for height in heights {
-        let Some(body) = context.find_body(height)? else { return Ok(None) };
+        let Some(body) = context.find_body(height, timeout)? else { return Ok(None) };
         let Some(target) = payload.get_mut(byte_count..byte_count + body.len()) else { return Ok(None) };
         target.copy_from_slice(&body);
         byte_count += body.len();

@@ -6,6 +6,7 @@ use cistern_store::StoreError;
 
 use super::context::{Context, HostError};
 use super::decoding::DecodedSymbols;
+use crate::archive::LONG_READ_TIMEOUT;
 use crate::encoding::{compare_samples, encode_bodies};
 
 pub(super) fn encode_raw_epoch(
@@ -47,7 +48,7 @@ pub(super) fn check_samples(
     let layout = context.load_layout(epoch)?;
     let bodies = layout.get_heights().map(|height| context.read_exclusive_body(height));
     let read_range = |height, offset, output: &mut [u8]| {
-        if context.read_unchecked_body_range(height, offset, output).is_none() {
+        if context.read_unchecked_body_range(height, offset, output, LONG_READ_TIMEOUT).is_none() {
             output.copy_from_slice(
                 &context.read_exclusive_body(height)?.as_ref()[offset as usize..][..output.len()],
             );

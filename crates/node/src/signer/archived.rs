@@ -39,6 +39,15 @@ pub(crate) fn wait_for_declaration(
             .count();
         signed_count >= signers.len() || contains_epochs(index.get_attested(Topic::Archived))
     };
+    // Key files may reach the threshold, so they do not wait for a command. The loop repeats and reports a failure.
+    let mut key_files =
+        SignerSet::new(signers.iter().filter(|signer| !signer.is_command()).cloned().collect());
+    if !is_declared() && key_files.identify_signers(genesis, is_stopping).is_ok() {
+        _ = declare_epochs(
+            &Publisher { genesis, store, signers: &key_files.identified, is_stopping },
+            &epochs,
+        );
+    }
     let (mut signer_set, mut delay) = (SignerSet::new(signers.to_vec()), MIN_RETRY_DELAY);
     while !is_declared() && !is_stopping.load(Ordering::Relaxed) {
         tracing::info!("signing the archive's epochs as archived; the node listens after that");

@@ -1,4 +1,5 @@
-//! Signs manifests and bundle roots with the node's manifest keys, on a thread of its own.
+//! Signs manifests and bundle roots with the node's manifest keys, on a thread of its own. Each signer command has
+//! a further thread, so that a slow one delays no other key.
 //!
 //! What remains to be signed follows from the store, so a restart needs no record of progress. Raw epochs go first,
 //! since they are about to be pruned, then those of the archive. An epoch that is in neither and has no manifest is
@@ -21,6 +22,7 @@ use cistern_code::{BufferPool, EpochSummary, Manifest};
 use cistern_ledger::RecordParser;
 use cistern_store::Store;
 use futures_util::StreamExt;
+use parking_lot::Mutex;
 use rangemap::RangeSet;
 
 pub(crate) use self::archived::wait_for_declaration;
@@ -36,9 +38,9 @@ use crate::signing::ManifestSigner;
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_mins(10);
 
-/// The thread of a signer. Dropping it ends the thread without waiting.
+/// The threads of a signer. Dropping it ends them without waiting.
 pub(crate) struct SignerThread {
-    thread: Option<JoinHandle<()>>,
+    threads: Vec<JoinHandle<()>>,
     is_stopping: Arc<AtomicBool>,
 }
 
@@ -57,23 +59,33 @@ impl SignerThread {
             |error: io::Error| NodeError::Fatal(format!("cannot start the signer's threads: {error}"));
         let encoder = ManifestEncoder::new(&node.genesis, node.memory_limit_bytes);
         let is_stopping = Arc::<AtomicBool>::default();
-        let signer = Signer {
+        let signer = Arc::new(Signer {
             node: node.clone(),
             store: store.clone(),
             archive,
             encoder: encoder.map_err(io::Error::other).map_err(describe_error)?,
             is_stopping: is_stopping.clone(),
+            shared: Mutex::default(),
+        });
+        let (commands, key_files): (Vec<_>, Vec<_>) =
+            signers.into_iter().partition(ManifestSigner::is_command);
+        let mut handle = Self { threads: Vec::new(), is_stopping };
+        let mut start_thread = |signers, run: fn(&Signer, KeyProgress)| {
+            let (signer, keys) =
+                (signer.clone(), KeyProgress { signers: SignerSet::new(signers), ..Default::default() });
+            let thread = thread::Builder::new().name("signer".to_owned()).spawn(move || run(&signer, keys));
+            thread.map(|thread| handle.threads.push(thread)).map_err(describe_error)
         };
-        let progress = Progress { signers: SignerSet::new(signers), ..Progress::default() };
-        let thread = thread::Builder::new().name("signer".to_owned()).spawn(move || signer.run(progress));
-        Ok(Some(Self { thread: Some(thread.map_err(describe_error)?), is_stopping }))
+        start_thread(key_files, Signer::run)?;
+        commands.into_iter().try_for_each(|command| start_thread(vec![command], Signer::run_command))?;
+        Ok(Some(handle))
     }
 
-    /// Waits until the thread has released the store. The node must have stopped.
+    /// Waits until the threads have released the store. The node must have stopped.
     pub(crate) fn join(mut self) {
         self.is_stopping.store(true, Ordering::Relaxed);
         // The panic hook has already printed the message of a panic.
-        _ = self.thread.take().map(JoinHandle::join);
+        self.threads.drain(..).for_each(|thread| _ = thread.join());
     }
 }
 
@@ -101,22 +113,36 @@ impl Retry {
     }
 }
 
-/// What this process has done.
+/// What the threads share.
 #[derive(Default)]
-struct Progress {
-    signers: SignerSet,
+struct SharedProgress {
+    /// The signers of all threads whose keys are known.
+    identified_signers: BTreeMap<PublicKey, ManifestSigner>,
     computed_epochs: RangeSet<u64>,
     /// Those of `computed_epochs`. They are signed again if a peer supplies a page that this node's disk had lost.
     digests: BTreeMap<u64, Digest>,
-    /// Computed manifests that a key has yet to sign.
-    new_epochs: RangeSet<u64>,
+}
+
+/// What the keys of one thread have done in this process.
+#[derive(Default)]
+struct KeyProgress {
+    signers: SignerSet,
+    /// The computed manifests that these keys have signed.
+    signed_epochs: RangeSet<u64>,
+    /// The number of computed manifests at the last attempt. A further one ends the delay of `signing_retry`.
+    computed_count: usize,
     /// An epoch is declared archived, and retracted, once in a process. Two nodes with one key would else alternate.
     declared_epochs: RangeSet<u64>,
     retracted_epochs: RangeSet<u64>,
+    signing_retry: Retry,
+}
+
+/// The epochs whose manifests could not be computed.
+#[derive(Default)]
+struct Progress {
     /// Skipped until `epoch_retry` is due, so that one epoch does not block the others.
     failed_epochs: RangeSet<u64>,
     epoch_retry: Retry,
-    signing_retry: Retry,
 }
 
 #[derive(Clone, Copy)]
@@ -132,6 +158,7 @@ struct Signer {
     archive: Option<Arc<dyn EpochSource>>,
     encoder: ManifestEncoder,
     is_stopping: Arc<AtomicBool>,
+    shared: Mutex<SharedProgress>,
 }
 
 impl Signer {
@@ -143,18 +170,36 @@ impl Signer {
         Publisher { genesis: &self.node.genesis, store: &self.store, signers, is_stopping: &self.is_stopping }
     }
 
-    fn run(&self, mut progress: Progress) {
+    fn run_command(&self, mut command: KeyProgress) {
         while !self.is_stopping() {
-            if progress.signing_retry.is_due() {
-                let result = progress.signers.identify_signers(&self.node.genesis, &self.is_stopping);
-                match result.and(self.sign_statements(&mut progress)) {
-                    Err(error) if !self.is_stopping() => {
-                        tracing::warn!("cannot sign with a manifest key: {error}");
-                        progress.signing_retry.record_failure();
-                    }
-                    _ => progress.signing_retry = Retry::default(),
-                }
+            self.poll_keys(&mut command);
+            thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    fn poll_keys(&self, progress: &mut KeyProgress) {
+        let computed_count = self.shared.lock().digests.len();
+        if std::mem::replace(&mut progress.computed_count, computed_count) == computed_count
+            && !progress.signing_retry.is_due()
+        {
+            return;
+        }
+        let result = progress.signers.identify_signers(&self.node.genesis, &self.is_stopping);
+        self.shared.lock().identified_signers.extend(progress.signers.identified.iter().cloned());
+        match result.and(self.sign_statements(progress)) {
+            Err(error) if !self.is_stopping() => {
+                tracing::warn!("cannot sign with a manifest key: {error}");
+                progress.signing_retry.record_failure();
             }
+            _ => progress.signing_retry = Retry::default(),
+        }
+    }
+
+    /// Computes the manifests, and signs with `key_files`.
+    fn run(&self, mut key_files: KeyProgress) {
+        let mut progress = Progress::default();
+        while !self.is_stopping() {
+            self.poll_keys(&mut key_files);
             if let Some((epoch, origin)) = self.select_epoch(&progress) {
                 self.process_epoch(&mut progress, &epoch, origin);
                 continue;
@@ -166,19 +211,22 @@ impl Signer {
         }
     }
 
-    fn sign_statements(&self, progress: &mut Progress) -> Result<(), SignerError> {
+    fn sign_statements(&self, progress: &mut KeyProgress) -> Result<(), SignerError> {
         if progress.signers.identified.is_empty() {
             return Ok(());
         }
         let publisher = self.create_publisher(&progress.signers.identified);
-        let epochs = &subtract_epochs(&progress.computed_epochs, &publisher.get_signed(Topic::Manifest))
-            | &progress.new_epochs;
-        let entries = epochs.into_iter().flatten().map(|epoch| (epoch, progress.digests[&epoch]));
-        publisher.sign_entries(Topic::Manifest, &entries.collect())?;
+        let signed_epochs = &publisher.get_signed(Topic::Manifest) & &progress.signed_epochs;
+        let shared = self.shared.lock();
+        let epochs = subtract_epochs(&shared.computed_epochs, &signed_epochs);
+        let entries = epochs.iter().cloned().flatten().map(|epoch| (epoch, shared.digests[&epoch])).collect();
+        drop(shared);
+        publisher.sign_entries(Topic::Manifest, &entries)?;
         if progress.signers.are_all_identified() {
-            for epoch in std::mem::take(&mut progress.new_epochs).into_iter().flatten() {
+            for epoch in subtract_epochs(&epochs, &progress.signed_epochs).into_iter().flatten() {
                 tracing::info!("signed the manifest of epoch {epoch}");
             }
+            progress.signed_epochs.extend(epochs);
         }
         let saved_epochs = self.store.get_saved_epochs();
         let epochs = self.archive.as_ref().map(|archive| archive.get_epochs()).unwrap_or_default();
@@ -206,10 +254,11 @@ impl Signer {
 
     fn select_epoch(&self, progress: &Progress) -> Option<(EpochSummary, Origin<'_>)> {
         let store = &self.store;
-        let signed_epochs = self.create_publisher(&progress.signers.identified).get_signed(Topic::Manifest);
+        let signers = Vec::from_iter(self.shared.lock().identified_signers.clone());
+        let signed_epochs = self.create_publisher(&signers).get_signed(Topic::Manifest);
         let mut skipped_epochs =
             &(&signed_epochs & &store.get_slice_hash_epochs()) | &store.get_manifest_epochs();
-        skipped_epochs.extend(&progress.computed_epochs | &progress.failed_epochs);
+        skipped_epochs.extend(&self.shared.lock().computed_epochs | &progress.failed_epochs);
         let epochs = RangeSet::from_iter(skipped_epochs.gaps(&(0..store.get_epoch_count())));
         let raw_epoch = store.get_raw_heights().into_iter().find_map(|heights| {
             let later_epochs = RangeSet::from_iter(Some(store.find_epoch(heights.start)?.index..u64::MAX));
@@ -247,10 +296,9 @@ impl Signer {
         match result {
             Ok(digest) => {
                 tracing::debug!("computed the manifest of epoch {index} in {:.1?}", start_time.elapsed());
-                progress.computed_epochs.insert(index..index + 1);
-                progress.new_epochs.insert(index..index + 1);
-                progress.digests.insert(index, digest.expect("an unsigned manifest names the last height"));
-                progress.signing_retry.due_at = None;
+                let mut shared = self.shared.lock();
+                shared.computed_epochs.insert(index..index + 1);
+                shared.digests.insert(index, digest.expect("an unsigned manifest names the last height"));
             }
             Err(SignerError::Pruned(_)) => {}
             Err(_) if self.is_stopping() => {}

@@ -42,6 +42,10 @@ pub(crate) enum KeyError {
 }
 
 impl ManifestSigner {
+    pub(crate) fn is_command(&self) -> bool {
+        matches!(self, Self::Command(_))
+    }
+
     /// A command is killed once `is_stopping` is set.
     pub(crate) fn sign_message(
         &self,

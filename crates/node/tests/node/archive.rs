@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use cistern_code::statement::Topic;
 use cistern_ledger::Genesis;
@@ -55,7 +56,7 @@ async fn wait_until_readable(network: &Network, node: &Node) {
         loop {
             match read_chain().await {
                 Ok(stream) => break stream,
-                Err(_) => tokio::time::sleep(std::time::Duration::from_millis(100)).await,
+                Err(_) => tokio::time::sleep(Duration::from_millis(100)).await,
             }
         }
     });
@@ -84,6 +85,22 @@ async fn node_starts_only_once_a_failed_signer_command_has_declared_the_archive(
     // A restart needs no signature.
     let signers = vec![ManifestSigner::Key([0; 32]), ManifestSigner::Command("false".to_owned())];
     tokio::time::timeout(TEST_TIMEOUT, start_archive(network, &paths, signers)).await.unwrap();
+}
+
+/// Each call of the command takes 30 s, and three of them preceded the second manifest.
+#[tokio::test]
+async fn hung_signer_command_does_not_delay_the_key_files() {
+    let mut signed = SignedNetwork::new();
+    signed.list_keys(&[0, 1, 2]);
+    let command = ManifestSigner::Command("sleep 1000".to_owned());
+    let signers = vec![command, ManifestSigner::Key([0; 32]), ManifestSigner::Key([1; 32])];
+    let paths = [write_archive(&signed.network, 0..BLOCK_COUNT)];
+    let archive = tokio::time::timeout(Duration::from_secs(55), async {
+        let archive = start_archive(&signed.network, &paths, signers).await;
+        wait_until_joined(&archive, 2).await;
+        archive
+    });
+    stop_node(archive.await.expect("the manifests wait for the command")).await;
 }
 
 #[tokio::test]
@@ -122,6 +139,34 @@ async fn damaged_certificates_are_restored_from_the_archive() {
     stop_node(start_archive(&network, &paths, Vec::new()).await).await;
     flip_bit(&list_files(&network, "certificates")[0]);
     wait_until_readable(&network, &start_archive(&network, &paths, Vec::new()).await).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: archive_keeps_damaged_certificates")]
+async fn certificate_that_only_an_overlapping_file_has_is_restored() {
+    let mut network = Network::new();
+    // Each file lacks another certificate, whichever copy is indexed. A restart reads the files again from the last run.
+    let paths = [(0, 100), (1, BLOCK_COUNT)].map(|(index, end_height)| {
+        let certificate = network.records[10 + index].certificate.take();
+        let path = write_archive(&network, index as u64..end_height);
+        network.records[10 + index].certificate = certificate;
+        path
+    });
+    let archive = start_archive(&network, &paths, Vec::new()).await;
+    wait_until_readable(&network, &archive).await;
+    stop_node(archive).await;
+
+    let path = &list_files(&network, "certificates")[0];
+    fs::write(path, vec![0; fs::metadata(path).unwrap().len() as usize]).unwrap();
+    let archive = start_archive(&network, &paths, Vec::new()).await;
+    let (handle, expected) = (archive.get_handle(), network.encode_records(10..12));
+    let read_record = async || read_stream(handle.open_stream(10, Some(11), false).await?).await;
+    let result = tokio::time::timeout(Duration::from_secs(15), async {
+        while !read_record().await.is_ok_and(|record| record == expected) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    });
+    result.await.expect("known issue: archive_keeps_damaged_certificates");
 }
 
 #[tokio::test]

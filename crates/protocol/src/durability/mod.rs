@@ -20,6 +20,6 @@ pub use drain::DrainStatus;
 pub(crate) use drain::{Drain, find_sync_end_height, list_handover_heights};
 pub(crate) use postponement::Postponement;
 pub(crate) use pruning::Pruner;
-pub(crate) use retention::Retention;
+pub(crate) use retention::{Retention, find_common_heights, find_raw_majority_epochs};
 pub(crate) use saver::Saver;
 pub use saver::{ChallengeProgress, SUBNET_CAP_CAUSE};

@@ -274,11 +274,8 @@ impl Retention {
         if offered_epochs.is_empty() {
             return self.clear_selection();
         }
-        // Liars choose to connect, so inbound peers make a majority only on a node that has dialed none.
-        let has_outbound_peer = peering.get_outbound_count() > 0;
-        let is_chosen = |peer: &Peer| is_drawn(node, peering, peer) || peering.is_seed(peer.info.key);
-        let is_witness = |peer: &Peer| !peer.info.is_introduced && (is_chosen(peer) || !has_outbound_peer);
-        let (dialed_epochs, shared_epochs) = find_majority_epochs(node, fetcher, is_witness);
+        let (dialed_epochs, shared_epochs) =
+            find_majority_epochs(node, fetcher, create_witness_filter(node, peering));
         // One subnet may just have answered first, or be the only holder that this node has dialed.
         let (connected_epochs, _) = find_majority_epochs(node, fetcher, |peer| !peer.info.is_introduced);
         let mut single_epochs = &(&dialed_epochs & &connected_epochs) & &offered_epochs;
@@ -386,6 +383,26 @@ impl Retention {
     }
 }
 
+/// Liars choose to connect, so inbound peers make a majority only on a node that has dialed none.
+fn create_witness_filter(node: &NodeState, peering: &Peering) -> impl Fn(&Peer) -> bool {
+    let has_outbound_peer = peering.get_outbound_count() > 0;
+    let is_chosen = move |peer: &Peer| is_drawn(node, peering, peer) || peering.is_seed(peer.info.key);
+    move |peer| !peer.info.is_introduced && (is_chosen(peer) || !has_outbound_peer)
+}
+
+/// Returns the epochs that most holders other than archives keep raw.
+pub(crate) fn find_raw_majority_epochs(
+    node: &NodeState,
+    peering: &Peering,
+    fetcher: &Fetcher,
+) -> RangeSet<u64> {
+    let is_witness = create_witness_filter(node, peering);
+    find_majority_epochs(node, fetcher, |peer| {
+        is_witness(peer) && peer.announcement.archived_epochs.is_empty()
+    })
+    .0
+}
+
 fn find_lost_raw_epochs(node: &NodeState, peering: &Peering, fetcher: &Fetcher) -> RangeSet<u64> {
     let epochs = node.local.get_complete_raw_epochs() & &node.local.get_inventory().saved_epochs;
     if epochs.is_empty() {
@@ -446,7 +463,7 @@ fn find_majority_epochs(
 }
 
 /// The heights that most connected peers offer raw. A suspect's offer does not count.
-fn find_common_heights(node: &NodeState, fetcher: &Fetcher) -> RangeSet<u64> {
+pub(crate) fn find_common_heights(node: &NodeState, fetcher: &Fetcher) -> RangeSet<u64> {
     let voters =
         list_voters(node, fetcher.peers.iter().map(|(_, peer)| peer).filter(|peer| !peer.info.is_introduced));
     let total: i64 = voters.iter().map(|(_, vote)| vote).sum();

@@ -378,6 +378,9 @@ impl Requests {
                 peer.record_busy(now, Duration::from_millis(retry_after_ms.into()))
             }
             Refusal::Cancelled if pending.is_cancelled || pending.is_retracted => {}
+            // A superseded statement is requested without a claim.
+            Refusal::Unavailable
+                if pending.requester == Requester::Statements && !peer.offers_response(&pending.request) => {}
             Refusal::Cancelled | Refusal::Unavailable => {
                 peer.record_failure(now);
                 self.end_draw_delay(&pending);

@@ -1,4 +1,4 @@
-//! Finds an archive that is no seed, and finds it again after its restart.
+//! Finds an archive that is no seed, and finds it again after its restart. Without one, the join uses raw copies.
 
 use std::time::Duration;
 
@@ -6,6 +6,7 @@ use cistern_code::statement::Topic;
 use rangemap::RangeSet;
 
 use super::manifests::ARCHIVE_OUTAGE_TIME;
+use crate::durability::{find_common_heights, find_raw_majority_epochs};
 use crate::peers::{HolderSearch, Peering};
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
@@ -15,6 +16,8 @@ use crate::wire::message::ARCHIVE_SLICE;
 const SEARCH_INTERVAL: Duration = Duration::from_secs(10);
 /// Any peer can claim to be an archive, so an offer only makes the searches rarer.
 const OFFERED_SEARCH_INTERVAL: Duration = Duration::from_secs(60);
+/// The first search may end before the archive is found.
+const MIN_FAILED_SEARCH_COUNT: u32 = 2;
 
 #[derive(Debug, Default)]
 pub(crate) struct ArchiveSearch {
@@ -24,6 +27,9 @@ pub(crate) struct ArchiveSearch {
     /// The droplets that the slice join has verified, and when the last one arrived.
     droplet_count: u64,
     supplied_at: Option<Duration>,
+    /// When the first search since that droplet ended, and the searches that have ended since an archive was connected.
+    first_search_ended_at: Option<Duration>,
+    failed_search_count: u32,
 }
 
 impl ArchiveSearch {
@@ -31,7 +37,7 @@ impl ArchiveSearch {
     fn update_archived_epochs(&mut self, node: &mut NodeState, has_joined: bool, droplet_count: u64) {
         let (now, statements) = (node.get_time(), &node.local.get_inventory().statements);
         if std::mem::replace(&mut self.droplet_count, droplet_count) != droplet_count {
-            self.supplied_at = Some(now);
+            (self.supplied_at, self.first_search_ended_at, self.failed_search_count) = (Some(now), None, 0);
         }
         if !statements.can_attest() || has_joined {
             return node.join_archived_epochs.clear();
@@ -45,6 +51,25 @@ impl ArchiveSearch {
             if is_supplied { &node.join_archived_epochs | attested_epochs } else { attested_epochs.clone() };
     }
 
+    /// A key's node declares its archive even if the network keeps that history raw, and never retracts it there. A join
+    /// fetches such epochs at once if most connected peers keep them. After `ARCHIVE_OUTAGE_TIME` most holders suffice, and
+    /// a claim to be an archive no longer counts.
+    fn find_raw_epochs(&self, node: &NodeState, peering: &Peering, fetcher: &Fetcher) -> RangeSet<u64> {
+        let has_timed_out = self
+            .first_search_ended_at
+            .is_some_and(|ended_at| node.get_time() >= ended_at + ARCHIVE_OUTAGE_TIME);
+        let declared_epochs = node.list_declared_epochs();
+        if declared_epochs.is_empty() || !has_timed_out && self.failed_search_count < MIN_FAILED_SEARCH_COUNT
+        {
+            return RangeSet::new();
+        }
+        let epochs = &find_raw_majority_epochs(node, peering, fetcher) & &declared_epochs;
+        if has_timed_out {
+            return epochs;
+        }
+        &epochs & &node.local.iter_contained_epochs(&find_common_heights(node, fetcher)).collect()
+    }
+
     /// `droplet_count` is the number of droplets that the slice join has verified.
     pub(crate) fn poll(
         &mut self,
@@ -56,12 +81,20 @@ impl ArchiveSearch {
         droplet_count: u64,
     ) {
         self.update_archived_epochs(node, has_joined, droplet_count);
-        let Some(epoch) = find_missing_epoch(node, &node.list_archived_epochs()) else {
+        node.raw_archived_epochs = self.find_raw_epochs(node, peering, fetcher);
+        let Some(epoch) = find_missing_epoch(node, &node.list_declared_epochs()) else {
+            // The raw copies of a join that has used them are completed after its slices.
+            if node.raw_archived_epochs.is_empty() {
+                (self.first_search_ended_at, self.failed_search_count) = (None, 0);
+            }
             return (self.search, self.idle_since) = (None, None);
         };
         let now = node.get_time();
         let is_offered =
             fetcher.peers.iter().any(|(_, peer)| peer.announcement.archived_epochs.contains(&epoch));
+        if is_offered {
+            self.failed_search_count = 0;
+        }
         let is_due = match is_offered {
             true => now >= *self.idle_since.get_or_insert(now) + OFFERED_SEARCH_INTERVAL,
             false => self.idle_since.is_none_or(|since| now >= since + SEARCH_INTERVAL),
@@ -70,6 +103,8 @@ impl ArchiveSearch {
             let search = self.search.get_or_insert_with(|| HolderSearch::new(now, ARCHIVE_SLICE));
             if peering.poll_search(now, search, |_| true, actions) {
                 (self.search, self.idle_since) = (None, Some(now));
+                self.first_search_ended_at.get_or_insert(now);
+                self.failed_search_count += 1;
             }
         }
     }

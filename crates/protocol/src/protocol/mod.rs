@@ -128,6 +128,7 @@ impl Protocol {
             slice_draw_count: stored.slice_draw_count,
             slice_backlog: SliceBacklog::default(),
             join_archived_epochs: Default::default(),
+            raw_archived_epochs: Default::default(),
             proofs: Proofs::default(),
             config,
         };

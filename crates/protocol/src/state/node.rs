@@ -27,6 +27,8 @@ pub(crate) struct NodeState {
     /// The epochs that were signed as archived during the current join, while it was supplied. The keys retract that once
     /// history is saved, while slower joiners still depend on the archive.
     pub(crate) join_archived_epochs: RangeSet<u64>,
+    /// The archived epochs that no archive supplies to the join, and that most peers keep raw.
+    pub(crate) raw_archived_epochs: RangeSet<u64>,
 }
 
 impl NodeState {
@@ -40,8 +42,13 @@ impl NodeState {
         self.slice_draw_count.is_some()
     }
 
-    /// The epochs that the manifest keys have signed as archived, and that this node has not found saved since.
+    /// The epochs that the node leaves to an archive.
     pub(crate) fn list_archived_epochs(&self) -> RangeSet<u64> {
+        subtract_ranges(&self.list_declared_epochs(), &self.raw_archived_epochs)
+    }
+
+    /// The epochs that the manifest keys have signed as archived, and that this node has not found saved since.
+    pub(crate) fn list_declared_epochs(&self) -> RangeSet<u64> {
         let inventory = self.local.get_inventory();
         let epochs = inventory.statements.get_attested(Topic::Archived) | &self.join_archived_epochs;
         subtract_ranges(&subtract_ranges(&epochs, &inventory.saved_epochs), &self.proofs.estimated_epochs)

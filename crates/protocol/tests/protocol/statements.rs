@@ -105,6 +105,10 @@ fn list_claims(inventory: Inventory, capabilities: u64) -> Vec<Control> {
 
 /// Connects a node with `replica` to one with `source` for a minute, and returns the number of its requests for statements.
 fn fetch_statements(replica: &mut Replica, source: &Replica) -> usize {
+    fetch_statements_for(replica, source, Duration::from_secs(60))
+}
+
+fn fetch_statements_for(replica: &mut Replica, source: &Replica, duration: Duration) -> usize {
     let (inventory, mut request_count) = (create_stored_inventory(), 0);
     let mut node = create_node(replica.create_inventory(&inventory));
     let mut events = list_connection_events(CAPABILITIES);
@@ -112,7 +116,7 @@ fn fetch_statements(replica: &mut Replica, source: &Replica) -> usize {
         list_claims(source.create_inventory(&inventory), CAPABILITIES).into_iter().map(receive_control),
     );
     let mut elapsed = Duration::ZERO;
-    while elapsed < Duration::from_secs(60) {
+    while elapsed < duration {
         elapsed += if events.is_empty() { STEP } else { Duration::from_millis(1) };
         let now = get_clocks(elapsed);
         events.drain(..).for_each(|event| node.handle_event(now, event));
@@ -120,10 +124,13 @@ fn fetch_statements(replica: &mut Replica, source: &Replica) -> usize {
             match action {
                 Action::Request { connection, id, request: Request::Statement(request), .. } => {
                     request_count += 1;
-                    let statements = &source.pages[&request.page];
+                    let statements = source.pages.get(&request.page).map_or(&[][..], Vec::as_slice);
                     let statement =
                         source.index.select_statement(statements, &request.key, request.held_version);
-                    let message = Message::Data { id, payload: statement.unwrap().encode().into() };
+                    let message = match statement {
+                        Some(statement) => Message::Data { id, payload: statement.encode().into() },
+                        None => Message::Control(Control::Refuse { id, refusal: Refusal::Unavailable }),
+                    };
                     events.push(Event::Received { connection, message });
                 }
                 Action::Request { id, .. } => events.push(receive_control(Control::Refuse {
@@ -184,16 +191,49 @@ fn node_that_first_hears_a_stolen_key_fetches_the_statements_that_it_has_superse
     }
 }
 
+/// Rounds start at about 0, 0.1, 0.3, 0.7, 1.5 and 3.1 s. A peer that is backed off misses some of them.
+#[test]
+fn honest_answers_to_a_dispute_do_not_back_off_the_peer() {
+    // The disputed key has the first page, and lacks the second.
+    for epoch in [0, 300] {
+        let create_replica = || {
+            let mut replica = Replica::new();
+            replica.sign_entries(0, Topic::Archived, 0, &RangeSet::from([epoch..epoch + 1; 1]), 1);
+            replica.sign_entries(1, Topic::Archived, 1, &RangeSet::new(), 1);
+            replica
+        };
+        let (mut replica, source) = (create_replica(), create_replica());
+        assert_eq!(replica.index.iter_disputes().count(), 1);
+        let request_count = fetch_statements_for(&mut replica, &source, Duration::from_secs(5));
+        assert_eq!(request_count, 6, "epoch {epoch}");
+    }
+}
+
 /// Runs a joiner that holds `replica`, beside one peer with another slice, and replaces its statements by those of
 /// `next_replica` after 5 s. Returns when it first rebuilds or audits an epoch.
 fn find_first_rebuild_time(replica: &Replica, next_replica: &Replica, timeout: Duration) -> Option<Duration> {
+    find_first_fetch_time(replica, next_replica, &RangeSet::new(), timeout)
+}
+
+/// The same with a peer that keeps `raw_heights`. A request for bodies counts too.
+fn find_first_fetch_time(
+    replica: &Replica,
+    next_replica: &Replica,
+    raw_heights: &RangeSet<u64>,
+    timeout: Duration,
+) -> Option<Duration> {
     let epochs = RangeSet::from([0..EPOCH_COUNT; 1]);
     let inventory = Inventory { manifest_epochs: epochs.clone(), ..Inventory::default() };
     let mut node = create_node(replica.create_inventory(&inventory));
     let mut events = list_connection_events(CAPABILITIES);
     for elapsed in (0..timeout.as_secs()).map(Duration::from_secs) {
         let now = get_clocks(elapsed);
-        let announcement = Announcement { slice: 1, slice_epochs: epochs.clone(), ..Announcement::default() };
+        let announcement = Announcement {
+            slice: 1,
+            slice_epochs: epochs.clone(),
+            raw_heights: raw_heights.clone(),
+            ..Announcement::default()
+        };
         events.push(receive_control(Control::Announce(Box::new(announcement))));
         if elapsed == Duration::from_secs(5) {
             events.push(Event::Outcome(Outcome::InventoryChanged(next_replica.create_inventory(&inventory))));
@@ -201,7 +241,10 @@ fn find_first_rebuild_time(replica: &Replica, next_replica: &Replica, timeout: D
         events.drain(..).for_each(|event| node.handle_event(now, event));
         while let Some(action) = node.poll_action(now) {
             match action {
-                Action::Run(Job::OpenDecoder { .. }) => return Some(elapsed),
+                Action::Run(Job::OpenDecoder { .. })
+                | Action::Request { request: Request::Bodies { .. } | Request::BodyPiece { .. }, .. } => {
+                    return Some(elapsed);
+                }
                 Action::Request { id, .. } => events.push(receive_control(Control::Refuse {
                     id,
                     refusal: Refusal::Busy { retry_after_ms: 0 },
@@ -236,4 +279,11 @@ fn joiner_audits_history_once_an_archive_that_never_retracts_is_absent_for_ten_m
     let replica = create_archived_replica();
     let elapsed = find_first_rebuild_time(&replica, &replica, Duration::from_mins(12));
     assert!(elapsed >= Some(Duration::from_mins(10)), "{elapsed:?}");
+}
+
+#[test]
+fn joiner_does_not_wait_for_an_absent_archive_if_its_peers_keep_history_raw() {
+    let (replica, raw_heights) = (create_archived_replica(), RangeSet::from([0..EPOCH_COUNT; 1]));
+    let elapsed = find_first_fetch_time(&replica, &replica, &raw_heights, Duration::from_mins(2));
+    assert!(elapsed >= Some(Duration::from_secs(10)), "{elapsed:?}");
 }

@@ -156,6 +156,18 @@ impl Manifests {
         outcome: KeyOutcome,
     ) {
         match outcome {
+            // The newest statement is a correct answer to a request for a superseded one.
+            KeyOutcome::Stored {
+                source,
+                request: ref request @ Request::Statement(ref page),
+                result: Ok(false),
+            } if statements::holds_newer_version(node, page) => {
+                fetcher.requests.end_verification(
+                    &mut fetcher.peers,
+                    (Requester::Statements, source),
+                    request,
+                );
+            }
             KeyOutcome::Stored { source, request, result: Ok(false) } => {
                 discard_response(node, fetcher, source, &request)
             }

@@ -2,6 +2,7 @@
 //! statements that may attest a disputed entry.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use cistern_code::certificates::get_interval;
@@ -19,6 +20,10 @@ use crate::wire::message::Request;
 
 /// A peer is asked only for this many of the first pages that it claims of one key and topic.
 const MAX_ACTIVE_COUNT: usize = 4;
+/// A poll looks for them among this many pages of a [`PageClaim`], from the first one that the node lacks.
+const MAX_SCANNED_PAGE_COUNT: usize = 16;
+/// The pages beyond the local chain that are kept of all claims of one peer. A joiner gets the claims before the headers.
+const MAX_FUTURE_PAGE_COUNT: usize = 4096;
 /// While no dispute ends, the delay between rounds of requests doubles from the first value to the second.
 const MIN_DISPUTE_DELAY: Duration = Duration::from_millis(100);
 const MAX_DISPUTE_DELAY: Duration = Duration::from_mins(10);
@@ -42,10 +47,9 @@ impl StatementSync {
     ) {
         let Some(peer) = fetcher.peers.get_mut(connection) else { return };
         if node.local.get_inventory().statements.is_enabled(&claim.key) && !peer.is_conflicting() {
-            claim.entry_counts.truncate(MAX_CLAIMED_PAGES);
-            claim.entry_counts.shrink_to_fit();
             peer.page_claims
                 .retain(|(held, _)| (held.key, held.first_page.topic) != (claim.key, claim.first_page.topic));
+            truncate_claim(&mut claim, &peer.page_claims, |claim| count_local_pages(node, claim));
             peer.page_claims.push((claim, 0));
         }
     }
@@ -90,9 +94,10 @@ impl StatementSync {
         self.sources.retain(|&connection| {
             let Some(peer) = fetcher.peers.get_mut(connection) else { return false };
             for (claim, offset) in &mut peer.page_claims {
-                *offset = iter_page_requests(node, claim, *offset)
+                let end_offset = count_local_pages(node, claim).min(claim.entry_counts.len());
+                *offset = iter_page_requests(node, claim, *offset..end_offset)
                     .next()
-                    .map_or(claim.entry_counts.len(), |entry| entry.0);
+                    .map_or(end_offset, |entry| entry.0);
             }
             let mut claims =
                 peer.key_claims.statements.iter().filter(|claim| is_ahead(node, claim)).peekable();
@@ -101,10 +106,10 @@ impl StatementSync {
             if peer.can_take_request(node.get_time()) {
                 requests.extend(claims.flat_map(|claim| iter_requests(node, claim).take(MAX_ACTIVE_COUNT)));
                 for (claim, offset) in &peer.page_claims {
-                    let last_page = get_last_page(node, claim.first_page.topic);
-                    let page_requests = iter_page_requests(node, claim, *offset).map(|entry| entry.1);
+                    let offsets =
+                        *offset..count_local_pages(node, claim).min(offset + MAX_SCANNED_PAGE_COUNT);
                     requests.extend(
-                        page_requests.take(MAX_ACTIVE_COUNT).filter(|request| request.page <= last_page),
+                        iter_page_requests(node, claim, offsets).map(|entry| entry.1).take(MAX_ACTIVE_COUNT),
                     );
                 }
             }
@@ -146,6 +151,21 @@ impl StatementSync {
     }
 }
 
+/// Bounds the memory of `claim`, given the `held_claims` of the same peer.
+fn truncate_claim(
+    claim: &mut PageClaim,
+    held_claims: &[(PageClaim, usize)],
+    count_local_pages: impl Fn(&PageClaim) -> usize,
+) {
+    let future_count: usize = held_claims
+        .iter()
+        .map(|(held, _)| held.entry_counts.len().saturating_sub(count_local_pages(held)))
+        .sum();
+    let page_count = count_local_pages(claim) + MAX_FUTURE_PAGE_COUNT.saturating_sub(future_count);
+    claim.entry_counts.truncate(page_count.min(MAX_CLAIMED_PAGES));
+    claim.entry_counts.shrink_to_fit();
+}
+
 fn create_need(request: StatementRequest) -> Need {
     Need::new(
         Requester::Statements,
@@ -175,6 +195,12 @@ pub(crate) fn list_unfetched_indices(node: &NodeState, fetcher: &Fetcher, topic:
         .collect()
 }
 
+/// Whether the node's version of the page exceeds `request.held_version`, as with the request of a dispute.
+pub(super) fn holds_newer_version(node: &NodeState, request: &StatementRequest) -> bool {
+    (node.local.get_inventory().statements.get_signed(&request.key, request.page.topic))
+        .is_some_and(|signed| signed.get_version(request.page) > request.held_version)
+}
+
 fn is_ahead(node: &NodeState, StatementClaim { key, topic, signed }: &StatementClaim) -> bool {
     let index = &node.local.get_inventory().statements;
     index.get_signed(key, *topic).filter(|_| index.is_enabled(key)).is_some_and(|held| {
@@ -202,18 +228,44 @@ fn iter_requests(node: &NodeState, claim: &StatementClaim) -> impl Iterator<Item
         .filter(|request| claim.offers_statement(request))
 }
 
-/// Returns the offset and the request of each page of `claim`, from `first_offset` on, that this node lacks.
+/// Returns the number of pages from the first one of `claim` to the last one of the local chain.
+fn count_local_pages(node: &NodeState, claim: &PageClaim) -> usize {
+    let last_number = get_last_page(node, claim.first_page.topic).number;
+    (last_number as usize + 1).saturating_sub(claim.first_page.number as usize)
+}
+
+/// Returns the offset and the request of each page of `claim` at `offsets` that this node lacks.
 fn iter_page_requests(
     node: &NodeState,
     claim: &PageClaim,
-    first_offset: usize,
+    offsets: Range<usize>,
 ) -> impl Iterator<Item = (usize, StatementRequest)> {
     let (key, index) = (claim.key, &node.local.get_inventory().statements);
     let held = index.get_signed(&key, claim.first_page.topic).filter(|_| index.is_enabled(&key));
-    (first_offset..claim.entry_counts.len())
+    offsets
         .map_while(move |offset| {
             let (page, _) = claim.get_page(offset)?;
             Some((offset, StatementRequest { key, page, held_version: held?.get_version(page) }))
         })
         .filter(|(_, request)| claim.offers_statement(request))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn claims_of_one_peer_share_a_limit_beyond_the_local_chain() {
+        let (mut claims, local_count) = (Vec::new(), 10);
+        for key_index in 0..64 {
+            let first_page = PageId { topic: Topic::Manifest, number: 0 };
+            let mut claim =
+                PageClaim { key: [key_index; 32], first_page, generation: 0, entry_counts: vec![1; 1000] };
+            truncate_claim(&mut claim, &claims, |_| local_count);
+            claims.push((claim, 0));
+        }
+        let counts = Vec::from_iter(claims.iter().map(|(claim, _)| claim.entry_counts.capacity()));
+        assert_eq!((counts[0], counts[63]), (1000, local_count));
+        assert_eq!(counts.iter().sum::<usize>(), 64 * local_count + MAX_FUTURE_PAGE_COUNT);
+    }
 }
