@@ -8,6 +8,9 @@ and what then limits the p99? As before, the scenario's 500 machines are the sma
 
 The first run, of 0a1b9987, showed two regressions that no scaled copy had shown. A second run asks whether their fixes hold at that size, and what they cost the joiners.
 
+In that run, 60 undialable holders lost readiness. [The fix](bugs/unbounded_slots_starve_followers.md) had run only in the simulator, which never showed that loss. A third run asks whether the holders
+now stay ready, and what that fix and the other bug fixes up to ab801bae cost the p99, the median `download_ratio` and the storage cap.
+
 ## Result
 
 One run each, with the first table's machines and faults. The two new runs used 350 and 359 core-hours.
