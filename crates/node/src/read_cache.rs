@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use cistern_ledger::BlockId;
+use cistern_ledger::{BlockId, Ledger, Parsed};
 use cistern_protocol::RESERVED_EPOCH_COUNT;
 use cistern_store::Store;
 use lru::LruCache;
@@ -86,37 +86,34 @@ impl ReadCache {
     }
 
     /// Adds the verified record of the block `id`, unless the disk is short of space. It blocks on the disk.
-    pub(crate) fn write_record(&self, id: BlockId, pieces: &[Bytes]) {
-        let file_bytes = (pieces.iter().map(Bytes::len).sum::<usize>() + blake3::OUT_LEN) as u64;
-        if file_bytes.next_multiple_of(ALLOCATION_BYTES) <= self.limit_bytes
-            && self.add_entry(id, file_bytes)
-            && let Err(error) = self.write_file(id, pieces, file_bytes)
-        {
-            tracing::debug!(%error, "cannot cache a block");
-            self.remove_entry(id);
-        }
+    pub(crate) fn write_record(self: &Arc<Self>, id: BlockId, pieces: &[Bytes]) {
+        let writer = self.create_writer(id, pieces.iter().map(Bytes::len).sum::<usize>() as u64);
+        pieces.iter().fold(writer, |writer, piece| writer?.write_piece(piece));
     }
 
-    fn write_file(&self, id: BlockId, pieces: &[Bytes], file_bytes: u64) -> io::Result<()> {
+    /// Starts the file of the block `id`, unless it exists or has no room. It blocks on the disk.
+    fn create_writer(self: &Arc<Self>, id: BlockId, record_bytes: u64) -> Option<RecordWriter> {
+        let file_bytes = record_bytes + blake3::OUT_LEN as u64;
+        if file_bytes.next_multiple_of(ALLOCATION_BYTES) > self.limit_bytes || !self.add_entry(id, file_bytes)
+        {
+            return None;
+        }
+        let file = self.create_file(id, file_bytes).inspect_err(|error| {
+            tracing::debug!(%error, "cannot cache a block");
+            self.remove_entry(id);
+        });
+        let hasher = blake3::Hasher::new_keyed(&id.0);
+        Some(RecordWriter { cache: self.clone(), id, file: file.ok()?, hasher, missing_bytes: file_bytes })
+    }
+
+    fn create_file(&self, id: BlockId, file_bytes: u64) -> io::Result<File> {
         // Unlike `create_dir_all`, this does not recreate a data directory that has been unmounted.
         _ = fs::create_dir(&self.directory);
         let volume = rustix::fs::statvfs(&self.directory)?;
         if volume.f_bavail.saturating_mul(volume.f_frsize) < self.reserved_bytes.saturating_add(file_bytes) {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        let mut file =
-            File::options().write(true).create(true).truncate(true).mode(0o600).open(self.get_path(id))?;
-        let mut hasher = blake3::Hasher::new_keyed(&id.0);
-        for piece in pieces {
-            hasher.update(piece);
-            file.write_all(piece)?;
-        }
-        file.write_all(hasher.finalize().as_bytes())?;
-        if !self.contains(id) {
-            // Other reads have evicted the entry meanwhile.
-            self.remove_entry(id);
-        }
-        Ok(())
+        File::options().write(true).create(true).truncate(true).mode(0o600).open(self.get_path(id))
     }
 
     /// Returns whether `id` is new. It deletes the files that no longer fit.
@@ -150,6 +147,91 @@ impl ReadCache {
     }
 }
 
+/// The file of a record that arrives in pieces. It is deleted if the writer is dropped before the last piece.
+struct RecordWriter {
+    cache: Arc<ReadCache>,
+    id: BlockId,
+    file: File,
+    hasher: blake3::Hasher,
+    /// Of the file, so the checksum counts.
+    missing_bytes: u64,
+}
+
+impl RecordWriter {
+    /// Appends `piece`, which must not exceed the record. Returns `None` after the last piece or an error.
+    fn write_piece(mut self, piece: &[u8]) -> Option<Self> {
+        self.hasher.update(piece);
+        self.write_bytes(piece)?;
+        if self.missing_bytes > blake3::OUT_LEN as u64 {
+            return Some(self);
+        }
+        self.write_bytes(self.hasher.finalize().as_bytes());
+        None
+    }
+
+    fn write_bytes(&mut self, bytes: &[u8]) -> Option<()> {
+        self.file
+            .write_all(bytes)
+            .inspect_err(|error| tracing::debug!(%error, "cannot cache a block"))
+            .ok()?;
+        self.missing_bytes -= bytes.len() as u64;
+        Some(())
+    }
+}
+
+impl Drop for RecordWriter {
+    fn drop(&mut self) {
+        // Other reads may have evicted the entry before the file was created.
+        if self.missing_bytes > 0 || !self.cache.contains(self.id) {
+            self.cache.remove_entry(self.id);
+        }
+    }
+}
+
+/// Adds the records of a stream to the cache. It keeps no body in memory, since no budget would count that.
+pub(crate) struct StreamWriter {
+    cache: Arc<ReadCache>,
+    ledger: Arc<dyn Ledger>,
+    /// What has arrived of the next record, until its body starts.
+    prefix: Vec<u8>,
+    missing_body_bytes: u64,
+    record_writer: Option<RecordWriter>,
+}
+
+impl StreamWriter {
+    pub(crate) fn new(cache: Arc<ReadCache>, ledger: Arc<dyn Ledger>) -> Self {
+        Self { cache, ledger, prefix: Vec::new(), missing_body_bytes: 0, record_writer: None }
+    }
+
+    /// It blocks on the disk.
+    pub(crate) fn write_piece(&mut self, mut piece: &[u8]) {
+        loop {
+            let (bytes, rest) = piece.split_at(self.missing_body_bytes.min(piece.len() as u64) as usize);
+            self.record_writer = self.record_writer.take().and_then(|writer| writer.write_piece(bytes));
+            (piece, self.missing_body_bytes) = (rest, self.missing_body_bytes - bytes.len() as u64);
+            if self.missing_body_bytes > 0 {
+                return;
+            }
+            match self.ledger.parse_record_prefix(&self.prefix) {
+                Ok(Parsed::Complete(prefix)) => {
+                    self.missing_body_bytes = prefix.header.body_length;
+                    let bytes = std::mem::take(&mut self.prefix);
+                    let writer = self
+                        .cache
+                        .create_writer(prefix.header.id, bytes.len() as u64 + self.missing_body_bytes);
+                    self.record_writer = writer.and_then(|writer| writer.write_piece(&bytes));
+                }
+                Ok(Parsed::Incomplete { min_length }) if !piece.is_empty() => {
+                    let (bytes, rest) = piece.split_at(piece.len().min(min_length - self.prefix.len()));
+                    self.prefix.extend_from_slice(bytes);
+                    piece = rest;
+                }
+                _ => return,
+            }
+        }
+    }
+}
+
 /// Returns the time of the last use, the block and the length of each file that the cache has named.
 fn list_files(directory: &Path) -> Vec<(SystemTime, BlockId, u64)> {
     let describe_file = |entry: io::Result<fs::DirEntry>| {
@@ -159,4 +241,44 @@ fn list_files(directory: &Path) -> Vec<(SystemTime, BlockId, u64)> {
         Some((metadata.modified().ok()?, BlockId(id), metadata.len()))
     };
     fs::read_dir(directory).into_iter().flatten().filter_map(describe_file).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use cistern_ledger::reference::ChainBuilder;
+
+    use super::*;
+
+    #[test]
+    fn stream_writer_puts_each_piece_on_disk_and_keeps_only_whole_records() {
+        let mut builder = ChainBuilder::new(&Default::default()).unwrap();
+        let ledger = builder.get_genesis().ledger.clone();
+        let records = [5000, 0, 1, 9000].map(|length| {
+            let (record, mut bytes) =
+                (builder.append_block(0, vec![7; length].into(), length > 1), Vec::new());
+            cistern_ledger::write_record(&*ledger, &record, &mut bytes);
+            (record.header.id, bytes)
+        });
+        let mut stream = Vec::from_iter(records.iter().flat_map(|(_, bytes)| bytes.clone()));
+        stream.pop();
+        for piece_bytes in [1, 100, stream.len()] {
+            let directory = tempfile::tempdir().unwrap();
+            let cache = Arc::new(ReadCache {
+                directory: directory.path().into(),
+                limit_bytes: 1 << 20,
+                max_entry_count: 10,
+                reserved_bytes: 0,
+                index: Mutex::new(Index { files: LruCache::unbounded(), byte_count: 0 }),
+            });
+            let mut writer = StreamWriter::new(cache.clone(), ledger.clone());
+            stream.chunks(piece_bytes).for_each(|piece| writer.write_piece(piece));
+            let (last_id, last_bytes) = &records[3];
+            assert_eq!(fs::read(cache.get_path(*last_id)).unwrap(), last_bytes[..last_bytes.len() - 1]);
+            drop(writer);
+            assert!(!cache.contains(*last_id) && !cache.get_path(*last_id).exists());
+            for (id, bytes) in &records[..3] {
+                assert_eq!(cache.read_record(*id, |_| true).unwrap(), bytes);
+            }
+        }
+    }
 }

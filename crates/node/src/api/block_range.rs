@@ -1,27 +1,26 @@
 //! Sends the blocks of a range to a client, from a stream of the node or through the cache of reads.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::BoxError;
 use bytes::Bytes;
-use cistern_ledger::{Ledger, Record, RecordParser};
-use futures_util::{Stream, TryStreamExt};
+use futures_util::{Stream, TryStreamExt, stream};
 use tokio::sync::{Notify, mpsc};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::connections::Connection;
+use crate::error::NodeStopped;
 use crate::handle::NodeHandle;
 use crate::handle::block_stream::BlockStream;
 use crate::handle::single_read::{LoadedRecord, STREAM_STALL_TIME};
-use crate::read_cache::ReadCache;
+use crate::read_cache::{ReadCache, StreamWriter};
 use crate::stream_request::StreamError;
 
 /// The time that aborted streams get to close.
 const STREAM_CLOSE_TIME: Duration = Duration::from_millis(100);
-/// A stream assembles a record for the cache outside the budget of reads, so a larger body is read alone.
+/// A stream's open file keeps its disk space if the cache evicts it, so a larger body is read alone.
 const MAX_STREAMED_BODY_BYTES: u64 = 4 << 20;
 
 pub(super) async fn send_pieces(
@@ -58,14 +57,14 @@ pub(super) async fn send_cached_range(
         if end_height > heights.start + 1
             && let Ok(pieces) = node.open_stream(heights.start, Some(end_height - 1), false).await
         {
-            let mut parser = RecordParser::new(node.genesis.ledger.clone());
-            let pieces = pieces.and_then(|piece| {
-                parser.push_bytes(&piece);
-                let records = Vec::from_iter(std::iter::from_fn(|| parser.pop_record().ok().flatten()));
-                async move {
-                    write_records(cache, &node.genesis.ledger, records).await;
-                    Ok(piece)
-                }
+            let writer = StreamWriter::new(cache.clone(), node.genesis.ledger.clone());
+            let pieces = stream::try_unfold((pieces, writer), async |(mut pieces, mut writer)| {
+                let Some(piece) = pieces.try_next().await? else { return Ok(None) };
+                let task = spawn_blocking(move || {
+                    writer.write_piece(&piece);
+                    (piece, (pieces, writer))
+                });
+                task.await.map(Some).map_err(|_| StreamError::from(NodeStopped))
             });
             send_pieces(node, connection, pieces, sender).await?;
             heights.start = end_height;
@@ -94,14 +93,6 @@ async fn find_uncached_end(
         }
     }
     Ok(heights.end)
-}
-
-async fn write_records(cache: &Arc<ReadCache>, ledger: &Arc<dyn Ledger>, records: Vec<Record>) {
-    for Record { header, certificate, body } in records {
-        let (cache, mut prefix) = (cache.clone(), Vec::new());
-        ledger.write_record_prefix(&header, certificate.as_ref(), &mut prefix);
-        _ = spawn_blocking(move || cache.write_record(header.id, &[prefix.into(), body])).await;
-    }
 }
 
 /// At the limit on streams, it aborts the stalled ones and tries again.
