@@ -352,6 +352,9 @@ fn iter_store_epochs(
     let partial_epochs = local.iter_partial_raw_epochs().filter(|&epoch| {
         let can_complete = || {
             has_enough_droplets(node, fetcher, epoch)
+                // Lost bodies do not wait for the surplus that makes droplets preferable to raw offers.
+                || inventory.lost_heights.overlaps(&local.get_heights(epoch))
+                    && count_offered_droplets(fetcher, epoch) >= node.config.coding.symbol_count.into()
                 // A rebuild visits in turn the holders that cannot all be connected.
                 || !node.config.has_sockets_for_holders() && !is_unsavable(node, peering, fetcher, epoch)
                 || (!rebuild.is_complete(epoch) && is_raw_preferred(node, fetcher, epoch))

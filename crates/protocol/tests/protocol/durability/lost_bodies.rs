@@ -102,3 +102,13 @@ fn lost_logs_are_fetched_only_outside_the_disk_reserve() {
     network.publish_inventory();
     assert!(network.run_for(20).inventory.lost_heights.is_empty());
 }
+
+#[test]
+fn lost_log_is_rebuilt_from_holders_with_less_than_the_preferred_surplus_of_droplets() {
+    let inventory = create_damaged_node(2..4, Role::Full).inventory;
+    // Two holders offer 120% of the symbols.
+    let mut network = Network::with_config(2, inventory, |config| config.coding.symbol_count = 20);
+    network.add_holders(0..2, Honest).run_for(4);
+    assert!(network.opened_epochs.contains(&1));
+    assert!(network.count_droplet_requests() > 0);
+}
