@@ -98,6 +98,7 @@ impl BodyFetcher {
         };
         let budget = BodyBudget::new(node, fetcher, &self.partial_bodies, max_bytes, self.peak_body_bytes);
         self.peak_body_bytes = budget.peak_bytes;
+        self.is_budget_exhausted |= gaps.iter().any(|gap| !budget.has_capacity(gap.start));
         let mut assignment = Assignment {
             budget,
             node,

@@ -38,6 +38,10 @@ pub(crate) struct BodyFetcher {
     pub(crate) supplied_end_height: u64,
     /// What the last poll has left to [`Self::poll_deferred`].
     deferred_heights: Vec<Range<u64>>,
+    /// All heights that the last poll has tried to request.
+    needed_heights: Vec<Range<u64>>,
+    /// Whether the budget had no room for one of `needed_heights`.
+    pub(super) is_budget_exhausted: bool,
     /// The requests for bodies that only their source offered.
     pub(super) scarce_request_ids: Vec<RequestId>,
     /// The memory that the fetch of the raw window and of the tail has beyond the limit for bodies.
@@ -149,8 +153,10 @@ impl BodyFetcher {
         is_tick: bool,
     ) {
         if is_tick {
-            self.partial_bodies.evict_bodies(node, fetcher, actions, |fetcher, height| {
-                Claims::new(fetcher).contains(height)
+            let is_fetching = |fetcher: &Fetcher, height| Claims::new(fetcher).contains(height);
+            self.partial_bodies.evict_bodies(node, fetcher, actions, is_fetching, |height| {
+                self.is_budget_exhausted
+                    && !self.needed_heights.iter().any(|heights| heights.contains(&height))
             });
             self.read_buffer.evict_bodies(node, actions, streams);
         }
@@ -258,6 +264,8 @@ impl BodyFetcher {
             })
         };
         fetcher.requests.cancel_claims(Requester::Bodies, is_obsolete, actions);
+        (self.needed_heights, self.is_budget_exhausted) =
+            ([&ranges[..], &self.deferred_heights].concat(), false);
         self.request_bodies(node, fetcher, actions, &ranges, load, Priority::Urgent);
     }
 

@@ -18,6 +18,8 @@ const OFFER_INTERVAL: Duration = Duration::from_millis(100);
 const LOADED_OFFER_INTERVAL: Duration = Duration::from_millis(300);
 /// A body that gains no piece for this long is evicted, so that bodies that nobody completes cannot fill the memory.
 const PARTIAL_BODY_LIFETIME: Duration = Duration::from_secs(30);
+/// The same for a body that is no longer needed, while the budget refuses one that is.
+const UNNEEDED_BODY_LIFETIME: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 struct PartialBody {
@@ -72,17 +74,19 @@ impl PartialBodies {
     }
 
     /// Frees the pieces of bodies that were stored by other means, or that have expired and are not being fetched.
+    /// `is_blocking` tells the bodies that take the budget of needed ones, and that no request will complete.
     pub(super) fn evict_bodies(
         &mut self,
         node: &NodeState,
         fetcher: &Fetcher,
         actions: &mut Actions,
         is_fetching: impl Fn(&Fetcher, u64) -> bool,
+        is_blocking: impl Fn(u64) -> bool,
     ) {
         self.bodies.retain(|&height, body| {
+            let lifetime = if is_blocking(height) { UNNEEDED_BODY_LIFETIME } else { PARTIAL_BODY_LIFETIME };
             let is_evicted = node.local.get_inventory().raw_heights.contains(&height)
-                || (node.get_time() > body.updated_at + PARTIAL_BODY_LIFETIME
-                    && !is_fetching(fetcher, height));
+                || (node.get_time() > body.updated_at + lifetime && !is_fetching(fetcher, height));
             if is_evicted {
                 actions.run_job(Job::DiscardPieces(height));
             }

@@ -224,3 +224,26 @@ fn last_body_of_an_epoch_is_relayed_with_no_rebuild_while_pieces_arrive() {
     }
     assert!(node.inventory.raw_heights.contains(&9));
 }
+
+#[test]
+fn pieces_of_a_closed_stream_do_not_delay_the_next_read() {
+    let mut node = Follower::new(33, Some(1024));
+    let mut config = Config { split_alignment: Some(1024), role: Role::Reader, ..create_config() };
+    config.payload_limits.body_bytes = BODY_BYTES / 2;
+    let tip = Some(Tip { height: 32, id: BLOCK_ID, timestamp_ms: 0 });
+    node.protocol =
+        Protocol::new(get_clocks(Duration::ZERO), config, StoredState { tip, ..StoredState::default() });
+    node.add_peer(1, Announcement::default());
+    node.events.push_back(receive_control(Control::Pieces { height: 0, pieces: ALL_PIECES - 1 }));
+    node.events.push_back(Event::StreamOpened { stream: StreamId(1), heights: 0..1 });
+    node.run_for(3);
+    assert_eq!(node.partial_bodies, [(0, ALL_PIECES - 1)].into());
+
+    node.events.push_back(Event::StreamClosed(StreamId(1)));
+    node.add_peer(2, announce_bodies(32..33, Load::Idle));
+    node.run_for(2);
+    assert_eq!(node.partial_bodies.len(), 1, "pieces stay while no other body needs the budget");
+    node.events.push_back(Event::StreamOpened { stream: StreamId(2), heights: 32..33 });
+    node.run_for(4);
+    assert!(node.inventory.raw_heights.contains(&32));
+}
