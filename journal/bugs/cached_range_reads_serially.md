@@ -5,5 +5,5 @@
 - **Cause:** only single reads used the cache, so the range was 32 of them in turn. Each searched 1 s for droplets before it took the raw body.
 - **Fix:** one stream fetches each run of uncached blocks, and its records are added to the cache as they pass.
 - **Rejected:** concurrent single reads. Later ones could take the memory budget that the first waits for.
-- **Cost:** bodies over 4 MiB, and ranges beyond the limit on streams, are still read one at a time.
+- **Cost:** bodies over 4 MiB or 1/64 of the memory limit, and ranges beyond the limit on streams, are still read one at a time.
 - **Test:** `cold_range_searches_for_its_blocks_only_once_with_a_cache`.

@@ -29,6 +29,10 @@ const FILE_SUFFIX: &str = ".record";
 const ALLOCATION_BYTES: u64 = 4096;
 /// The index has one entry of about 100 bytes for this much of the memory limit, so it takes about 1% of that.
 const LIMIT_BYTES_PER_ENTRY: u64 = 8192;
+/// A stream's open file keeps its disk space if the cache evicts it.
+const MAX_STREAMED_BODY_BYTES: u64 = 4 << 20;
+/// Streams of bodies over this fraction of the memory limit leave no room for the single reads of further ranges.
+const STREAMED_BODY_MEMORY_DIVISOR: u64 = 64;
 
 struct Index {
     /// The disk space of each file.
@@ -40,6 +44,8 @@ pub(crate) struct ReadCache {
     directory: PathBuf,
     limit_bytes: u64,
     max_entry_count: usize,
+    /// A range reads larger bodies one at a time.
+    pub(crate) max_streamed_body_bytes: u64,
     /// The free space that the cache leaves to the store.
     reserved_bytes: u64,
     index: Mutex<Index>,
@@ -52,6 +58,8 @@ impl ReadCache {
             directory: store.get_directory_path().join(DIRECTORY_NAME),
             limit_bytes: config.cache_limit_bytes,
             max_entry_count: (config.memory_limit_bytes / LIMIT_BYTES_PER_ENTRY) as usize,
+            max_streamed_body_bytes: MAX_STREAMED_BODY_BYTES
+                .min(config.memory_limit_bytes / STREAMED_BODY_MEMORY_DIVISOR),
             reserved_bytes: config.genesis.coding.epoch_bytes.saturating_mul(2 * RESERVED_EPOCH_COUNT),
             index: Mutex::new(Index { files: LruCache::unbounded(), byte_count: 0 }),
         };
@@ -267,6 +275,7 @@ mod tests {
                 directory: directory.path().into(),
                 limit_bytes: 1 << 20,
                 max_entry_count: 10,
+                max_streamed_body_bytes: MAX_STREAMED_BODY_BYTES,
                 reserved_bytes: 0,
                 index: Mutex::new(Index { files: LruCache::unbounded(), byte_count: 0 }),
             });

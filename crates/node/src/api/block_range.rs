@@ -20,8 +20,6 @@ use crate::stream_request::StreamError;
 
 /// The time that aborted streams get to close.
 const STREAM_CLOSE_TIME: Duration = Duration::from_millis(100);
-/// A stream's open file keeps its disk space if the cache evicts it, so a larger body is read alone.
-const MAX_STREAMED_BODY_BYTES: u64 = 4 << 20;
 
 pub(super) async fn send_pieces(
     node: &NodeHandle,
@@ -86,7 +84,7 @@ async fn find_uncached_end(
     for height in heights.clone() {
         let info = node.load_body_info(height).await?;
         if info.is_stored
-            || info.byte_count > MAX_STREAMED_BODY_BYTES
+            || info.byte_count > cache.max_streamed_body_bytes
             || cache.contains(node.read_header(height).await?.id)
         {
             return Ok(height);
