@@ -105,10 +105,15 @@ fn list_claims(inventory: Inventory, capabilities: u64) -> Vec<Control> {
 
 /// Connects a node with `replica` to one with `source` for a minute, and returns the number of its requests for statements.
 fn fetch_statements(replica: &mut Replica, source: &Replica) -> usize {
-    fetch_statements_for(replica, source, Duration::from_secs(60))
+    fetch_changing_statements(replica, source, None)
 }
 
-fn fetch_statements_for(replica: &mut Replica, source: &Replica, duration: Duration) -> usize {
+/// The same with a peer that changes to `next_source` after 55 s.
+fn fetch_changing_statements<'a>(
+    replica: &mut Replica,
+    mut source: &'a Replica,
+    mut next_source: Option<&'a Replica>,
+) -> usize {
     let (inventory, mut request_count) = (create_stored_inventory(), 0);
     let mut node = create_node(replica.create_inventory(&inventory));
     let mut events = list_connection_events(CAPABILITIES);
@@ -116,7 +121,15 @@ fn fetch_statements_for(replica: &mut Replica, source: &Replica, duration: Durat
         list_claims(source.create_inventory(&inventory), CAPABILITIES).into_iter().map(receive_control),
     );
     let mut elapsed = Duration::ZERO;
-    while elapsed < duration {
+    while elapsed < Duration::from_secs(60) {
+        if let Some(next) = next_source.take_if(|_| elapsed >= Duration::from_secs(55)) {
+            source = next;
+            events.extend(
+                list_claims(source.create_inventory(&inventory), CAPABILITIES)
+                    .into_iter()
+                    .map(receive_control),
+            );
+        }
         elapsed += if events.is_empty() { STEP } else { Duration::from_millis(1) };
         let now = get_clocks(elapsed);
         events.drain(..).for_each(|event| node.handle_event(now, event));
@@ -191,7 +204,7 @@ fn node_that_first_hears_a_stolen_key_fetches_the_statements_that_it_has_superse
     }
 }
 
-/// Rounds start at about 0, 0.1, 0.3, 0.7, 1.5 and 3.1 s. A peer that is backed off misses some of them.
+/// The tenth round starts after 51 s. A peer that had failed them all would not be asked for its new statement.
 #[test]
 fn honest_answers_to_a_dispute_do_not_back_off_the_peer() {
     // The disputed key has the first page, and lacks the second.
@@ -204,8 +217,10 @@ fn honest_answers_to_a_dispute_do_not_back_off_the_peer() {
         };
         let (mut replica, source) = (create_replica(), create_replica());
         assert_eq!(replica.index.iter_disputes().count(), 1);
-        let request_count = fetch_statements_for(&mut replica, &source, Duration::from_secs(5));
-        assert_eq!(request_count, 6, "epoch {epoch}");
+        let (mut next_source, epochs) = (create_replica(), RangeSet::from([0..1; 1]));
+        next_source.attest_entries(Topic::Manifest, 0, &epochs);
+        assert!(fetch_changing_statements(&mut replica, &source, Some(&next_source)) >= 10);
+        assert_eq!(*replica.index.get_attested(Topic::Manifest), epochs, "epoch {epoch}");
     }
 }
 
