@@ -13,7 +13,7 @@ use super::{
 };
 use crate::SliceId;
 
-/// Holds verified statements: for each page, the newest of each key, after at most one superseded statement of that key.
+/// Holds verified statements: for each page, the newest of each key, after that key's superseded ones in order of arrival.
 pub trait PageStorage {
     /// A fault of the medium.
     type Error;
@@ -77,7 +77,7 @@ pub struct StatementIndex {
     signed: BTreeMap<PublicKey, [SignedIndices; Topic::ALL.len()]>,
     disabled_keys: BTreeMap<PublicKey, Refutation>,
     attested: [RangeSet<u64>; Topic::ALL.len()],
-    /// The attested indices whose digest over `threshold` keys uphold.
+    /// The indices that more than a threshold of enabled keys uphold with the attested digest.
     spared: [RangeSet<u64>; Topic::ALL.len()],
     /// The keys and generations of which a superseded statement could attest further entries of a page.
     disputes: BTreeMap<PageId, BTreeSet<(PublicKey, u64)>>,
@@ -169,48 +169,44 @@ impl StatementIndex {
         let Some(held_version) = held_version.filter(|_| self.is_enabled(&key)) else { return Ok(false) };
         let (mut superseded, mut statements): (Vec<_>, Vec<_>) =
             pages.read_page(page)?.into_iter().partition(|held| held.key == key);
-        let is_newest = held_version < statement.get_version();
-        if is_newest {
+        if held_version < statement.get_version() {
             self.add_indices(statement);
-            superseded.retain(|held| {
-                held.generation != generation
-                    || held
+            superseded.pop_if(|held| {
+                held.generation == generation
+                    && held
                         .entries
                         .iter()
-                        .any(|(offset, digest)| statement.entries.get(offset) != Some(digest))
+                        .all(|(offset, digest)| statement.entries.get(offset) == Some(digest))
             });
             statements.push(statement.clone());
         } else {
             statements.extend(superseded.pop_if(|held| self.has_current_generation(held)));
-        }
-        // The first count omits the key's newest statement, since a stolen key can repeat entries there and then drop them.
-        let count_attested = |superseded: Option<&Statement>| {
-            [false, true].map(|has_newest| {
-                let others = statements.iter().filter(|held| has_newest || held.key != key);
-                self.find_attested(&Vec::from_iter(superseded.into_iter().chain(others).cloned())).len()
-            })
-        };
-        // Of equal ones the oldest stays, since the statements of the other keys may be yet to arrive.
-        let mut retained =
-            (superseded.into_iter().rev().filter(|held| !self.is_voided(page.topic, held.generation)))
-                .max_by_key(|held| count_attested(Some(held)));
-        if !is_newest {
-            let (counts, retained_counts) =
-                (count_attested(Some(statement)), count_attested(retained.as_ref()));
-            if counts[0] < retained_counts[0] || counts[1] <= retained_counts[1] {
+            let count_attested =
+                |superseded: &[Statement]| self.find_attested(&[superseded, &statements].concat()).len();
+            let previous_count = count_attested(&superseded);
+            superseded.push(statement.clone());
+            if count_attested(&superseded) <= previous_count {
                 return Ok(false);
             }
-            retained = Some(statement.clone());
         }
-        statements.splice(..0, retained);
+        // No statement of a key can displace its earlier signature of an entry, and the entries of the other keys bound
+        // the count. The oldest always stays, since the statements of the other keys may be yet to arrive.
+        superseded.retain(|held| !self.is_voided(page.topic, held.generation));
+        let (mut supported, mut is_oldest) = (BTreeSet::new(), true);
+        superseded.retain(|held| {
+            let previous_count = supported.len();
+            supported.extend(self.iter_supported(held, &statements).map(|entry| (held.generation, entry)));
+            std::mem::take(&mut is_oldest) || supported.len() > previous_count
+        });
+        statements.splice(..0, superseded);
         pages.write_page(page, &statements)?;
         let changed_pages =
             if generation > held_version.generation { pages.list_pages() } else { vec![page] };
         self.recount_pages(changed_pages, pages).map(|()| true)
     }
 
-    /// Returns the statement of `key`, among those of one page, for a peer that has `held_version` of it. A superseded one
-    /// that attests an entry goes first.
+    /// Returns the statement of `key`, among those of one page, for a peer that has `held_version` of it. The oldest
+    /// superseded one that attests an entry goes first.
     pub fn select_statement<'a>(
         &self,
         statements: &'a [Statement],
@@ -221,8 +217,12 @@ impl StatementIndex {
         let newest = own.next_back()?;
         let is_needed = |superseded: &&Statement| {
             superseded.get_version() > held_version && {
-                let others = statements.iter().filter(|held| held != superseded).cloned();
-                self.find_attested(&Vec::from_iter(others)).len() < self.find_attested(statements).len()
+                let others = statements.iter().filter(|held| held.key != *key).chain([newest]);
+                let others = Vec::from_iter(others.cloned());
+                self.iter_supported(superseded, &others).any(|(index, _)| {
+                    self.find_attestation(&others, index).is_none()
+                        && self.find_attestation(statements, index).is_some()
+                })
             }
         };
         Some(own.find(is_needed).unwrap_or(newest))
@@ -308,6 +308,21 @@ impl StatementIndex {
             .filter(|held| self.has_current_generation(held))
     }
 
+    /// Returns the entries of `superseded` that other keys uphold in its generation, but fewer than a threshold.
+    fn iter_supported(
+        &self,
+        superseded: &Statement,
+        statements: &[Statement],
+    ) -> impl Iterator<Item = (u64, Digest)> {
+        let others = Vec::from_iter(
+            self.iter_current(statements)
+                .filter(|held| held.key != superseded.key && held.generation == superseded.generation),
+        );
+        superseded
+            .iter_entries()
+            .filter(move |&entry| (1..self.threshold).contains(&count_signers(&others, entry)))
+    }
+
     /// Whether a threshold of enabled keys has left `generation`.
     fn is_voided(&self, topic: Topic, generation: u64) -> bool {
         let keys = self.signed.iter().filter(|(_, topics)| topics[topic as usize].generation > generation);
@@ -349,14 +364,14 @@ impl StatementIndex {
                 self.orphaned_epochs.extend(epochs);
             }
             let current = Vec::from_iter(self.iter_current(&statements));
-            let has_spare = |&(&index, digest): &(&u64, &Digest)| {
-                current.iter().filter(|held| held.entries.get(&(index as u8)) == Some(digest)).count()
-                    > self.threshold
-            };
-            let spared_indices =
-                RangeSet::from_iter(entries.iter().filter(has_spare).map(|(&index, _)| index..index + 1));
-            self.spared[page.topic as usize].remove(page.get_indices());
-            self.spared[page.topic as usize].extend(spared_indices);
+            let spared = &mut self.spared[page.topic as usize];
+            spared.remove(page.get_indices());
+            spared.extend(
+                (entries
+                    .iter()
+                    .filter(|&(&index, &digest)| count_signers(&current, (index, digest)) > self.threshold))
+                .map(|(&index, _)| index..index + 1),
+            );
             let attested = &mut self.attested[page.topic as usize];
             attested.remove(page.get_indices());
             attested.extend(entries.into_keys().map(|index| index..index + 1));
@@ -413,6 +428,11 @@ impl StatementIndex {
 /// Whether a later one of `statements`, which are those of one page, has the key of the one at `position`.
 pub fn is_superseded(statements: &[Statement], position: usize) -> bool {
     statements[position + 1..].iter().any(|later| later.key == statements[position].key)
+}
+
+/// Returns how many of `statements`, which are of the page of `index`, have `digest` there.
+fn count_signers(statements: &[&Statement], (index, digest): (u64, Digest)) -> usize {
+    statements.iter().filter(|held| held.entries.get(&(index as u8)) == Some(&digest)).count()
 }
 
 /// Returns the key of each of `statements` that has `generation`, and `digest` at `offset`.

@@ -57,14 +57,34 @@ impl Replica {
         };
         statements.unwrap().into_iter().map(sign).collect()
     }
-}
 
-impl Replica {
+    fn reload_index(&mut self) {
+        self.index = StatementIndex::load(&self.genesis, BTreeMap::new(), &self.pages).unwrap();
+    }
+
+    /// Returns a new replica that has fetched page 0 of each key until it has the newest version.
+    fn create_follower(&self) -> Self {
+        let (mut follower, page) = (Self::new(), PageId { topic: Topic::Archived, number: 0 });
+        for key in [1, 0].map(|key_index| create_key(key_index).verifying_key().to_bytes()) {
+            loop {
+                let version = follower.index.get_signed(&key, page.topic).unwrap().get_version(page);
+                let statement = self.index.select_statement(&self.pages[&page], &key, version).unwrap();
+                let statement = VerifiedStatement::verify(&self.genesis, statement.clone()).unwrap();
+                if follower.index.insert(&statement, &mut follower.pages) == Ok(false) {
+                    break;
+                }
+            }
+        }
+        follower
+    }
+
     /// Inserts a first page that has the digest `[1; 32]` at `offsets`, whatever the key has signed before.
-    fn insert_page(&mut self, key_index: u8, generation: u64, offsets: Range<u8>) {
+    fn insert_page(&mut self, key_index: u8, generation: u64, offsets: impl IntoIterator<Item = u8>) {
         let (secret, page) = (create_key(key_index), PageId { topic: Topic::Archived, number: 0 });
-        let (key, entries) =
-            (secret.verifying_key().to_bytes(), offsets.map(|offset| (offset, [1; 32])).collect());
+        let (key, entries) = (
+            secret.verifying_key().to_bytes(),
+            offsets.into_iter().map(|offset| (offset, [1; 32])).collect(),
+        );
         let mut statement = Statement { key, page, generation, entries, signature: Default::default() };
         let message = statement.build_message(self.genesis.ledger.get_chain_id());
         statement.signature = secret.sign(&message).to_bytes().to_vec().into();
@@ -116,6 +136,66 @@ fn a_replay_does_not_undo_a_retraction_or_a_change() {
 }
 
 #[test]
+fn a_replay_does_not_undo_the_retraction_of_one_key_while_another_upholds() {
+    for is_reloaded in [false, true] {
+        let mut replica = Replica::new();
+        let mut statements = replica.sign_entries(1, 0..600, 1, None);
+        statements.extend(replica.sign_entries(0, 0..600, 1, None));
+        statements.extend(replica.sign_entries(0, 7..8, 2, None));
+        statements.extend(replica.sign_entries(0, 0..0, 0, Some(0..600)));
+        if is_reloaded {
+            replica.reload_index();
+        }
+        let (expected_index, expected_pages) = (replica.index.clone(), replica.pages.clone());
+        for statement in &statements {
+            assert_eq!(replica.index.insert(statement, &mut replica.pages), Ok(false));
+        }
+        assert_eq!((&replica.index, &replica.pages), (&expected_index, &expected_pages));
+        let signed =
+            replica.index.get_signed(&create_key(0).verifying_key().to_bytes(), Topic::Archived).unwrap();
+        assert_eq!((signed.generation, signed.indices.is_empty()), (2, true));
+        assert_eq!(list_attested(&replica.index), [(0, 600)]);
+        replica.sign_entries(1, 0..0, 0, Some(0..600));
+        assert_eq!(list_attested(&replica.index), []);
+    }
+}
+
+#[test]
+fn later_statements_of_a_stolen_key_do_not_displace_its_signature() {
+    // Key 1 alone has signed the indices from 2 to `end_index`.
+    let attacks = [
+        (3, vec![(0, vec![2, 10, 11]), (1, vec![0, 1])]),
+        (5, vec![(0, vec![2, 3, 4])]),
+        (4, vec![(0, vec![2, 10, 11]), (0, vec![0, 1, 2, 10]), (0, vec![2, 3, 10, 11, 12])]),
+    ];
+    for (end_index, stolen_pages) in attacks {
+        let mut replica = Replica::new();
+        replica.sign_entries(0, 0..2, 1, None);
+        replica.sign_entries(1, 0..end_index, 1, None);
+        for (generation, offsets) in stolen_pages {
+            replica.insert_page(0, generation, offsets);
+        }
+        replica.insert_page(0, u64::MAX, []);
+        assert_eq!(list_attested(&replica.index), [(0, end_index)]);
+        replica.reload_index();
+        assert_eq!(list_attested(&replica.index), [(0, end_index)]);
+        assert_eq!(list_attested(&replica.create_follower().index), [(0, end_index)]);
+    }
+}
+
+#[test]
+fn superseded_statements_that_support_no_further_entry_are_dropped() {
+    let mut replica = Replica::new();
+    replica.sign_entries(0, 0..2, 1, None);
+    replica.sign_entries(1, 0..3, 1, None);
+    for padding in 10..100 {
+        replica.insert_page(0, 0, [2, padding + 101].into_iter().chain(10..=padding));
+    }
+    (1..50).for_each(|generation| replica.insert_page(0, generation, 0..3));
+    assert_eq!(Vec::from_iter(replica.pages.values().map(Vec::len)), [4]);
+}
+
+#[test]
 fn one_key_does_not_void_what_a_threshold_has_signed() {
     let mut replica = Replica::new();
     replica.sign_entries(1, 0..600, 1, None);
@@ -151,9 +231,8 @@ fn one_key_does_not_evict_its_superseded_statement_by_repeating_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: stolen_key_evicts_superseded")]
 fn one_key_does_not_trade_attested_entries_for_more_new_ones() {
-    assert!(are_entries_kept_beside_new_ones(3), "known issue: stolen_key_evicts_superseded");
+    assert!(are_entries_kept_beside_new_ones(3));
 }
 
 #[test]
