@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use bytesize::ByteSize;
+use cistern_cometbft::FallbackResolver;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use ureq::http::{Response, StatusCode};
-use ureq::unversioned::resolver::DefaultResolver;
+use ureq::unversioned::transport::DefaultConnector;
 use ureq::{Agent, Body};
 
 use crate::Unavailable;
@@ -133,11 +134,11 @@ impl ClientOptions {
             .timeout_recv_response(Some(self.get_timeout()))
             .build();
         let agent = match timeout {
-            Some(_) => config.into(),
+            Some(_) => Agent::with_parts(config, DefaultConnector::default(), FallbackResolver::default()),
             None => Agent::with_parts(
                 config,
                 KeepaliveConnector { timeout: self.get_timeout() },
-                DefaultResolver::default(),
+                FallbackResolver::default(),
             ),
         };
         let response = send(&agent, &url)

@@ -6,11 +6,13 @@ use serde::Deserialize;
 use serde::de::Error as _;
 use serde_json::Value;
 use ureq::Agent;
+use ureq::unversioned::transport::DefaultConnector;
 
 use crate::backoff::Backoff;
 use crate::convert::{Source, SourceError};
 use crate::json::{decode_block, decode_validator, decode_value};
 use crate::proto::{Block, BlockId, Commit, Header};
+use crate::resolver::FallbackResolver;
 use crate::validators::{Validator, ValidatorSet};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
@@ -65,7 +67,11 @@ impl RpcClient {
             .timeout_global(Some(REQUEST_TIMEOUT));
         Ok(Self {
             url: url.trim_end_matches('/').to_owned(),
-            agent: config.build().into(),
+            agent: Agent::with_parts(
+                config.build(),
+                DefaultConnector::default(),
+                FallbackResolver::default(),
+            ),
             retry_timeout: Duration::ZERO,
         })
     }

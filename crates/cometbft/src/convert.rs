@@ -1,6 +1,7 @@
 //! Turns the blocks of a CometBFT node into records. All heights here are the chain's own.
 
 use std::ops::Range;
+use std::thread;
 
 use cistern_ledger::CHECKPOINT_INTERVAL;
 use prost::Message;
@@ -202,9 +203,36 @@ impl Converter {
 }
 
 fn fetch_blocks(source: &dyn Source, heights: Range<u64>) -> Result<Vec<EncodedBlock>, SourceError> {
-    std::thread::scope(|scope| {
-        let threads =
-            Vec::from_iter(heights.map(|height| scope.spawn(move || EncodedBlock::fetch(source, height))));
-        threads.into_iter().map(|thread| thread.join().expect("a fetch does not panic")).collect()
+    map_concurrently(heights, thread::Builder::new, |height| EncodedBlock::fetch(source, height))
+        .into_iter()
+        .collect()
+}
+
+/// Calls `fetch` for each of `heights` on a thread of its own, or on the calling one if that thread cannot start.
+fn map_concurrently<T: Send>(
+    heights: Range<u64>,
+    create_builder: fn() -> thread::Builder,
+    fetch: impl Fn(u64) -> T + Sync,
+) -> Vec<T> {
+    let fetch = &fetch;
+    thread::scope(|scope| {
+        let spawn_fetch =
+            |height| create_builder().spawn_scoped(scope, move || fetch(height)).map_err(|_| height);
+        (Vec::from_iter(heights.map(spawn_fetch)).into_iter())
+            .map(|thread| thread.map_or_else(fetch, |thread| thread.join().expect("a fetch does not panic")))
+            .collect()
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn heights_without_a_thread_are_fetched_by_the_caller() {
+        let create_failing_builder = || thread::Builder::new().stack_size(1 << 60);
+        let results =
+            map_concurrently(3..6, create_failing_builder, |height| (height, thread::current().id()));
+        assert_eq!(results, [3, 4, 5].map(|height| (height, thread::current().id())));
+    }
 }
