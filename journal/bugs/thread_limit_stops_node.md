@@ -11,11 +11,11 @@
 | A worker's first thread | The next idle thread of any worker moves to that queue, so the order of its tasks holds. The chain's thread starts with the node, so that one exists. |
 | Receive threads, deferred writes of bodies, timed reads of an archive, the log | The caller does the work itself. |
 | rayon's global pool panics. | `prepare_thread_pool` makes the calling thread a pool of one. |
-| `spawn_blocking` panics if tokio's pool is empty. | The CLI keeps one of its threads from timing out. An embedding program owns its runtime. |
+| `spawn_blocking` panics if tokio's pool is empty. | In the CLI its threads [never time out](pause_aborts_node_at_thread_limit.md). An embedding program owns its runtime. |
 
 **Rejected.** Waiting for a free slot never ends under a fixed limit, since idle threads hold the slots.
 
-**Cost.** One empty blocking task every 20 s. Once the global pool has failed, parallel checks stay on one thread until a restart.
+**Cost.** Once the global pool has failed, parallel checks stay on one thread until a restart.
 While only one thread is shared, a blocked consumer of the output or a hung disk delays all work.
 
 **Left.** A start still fails without its five threads, one for a signer and one for each of its encoders.

@@ -16,7 +16,8 @@ use crate::signals::{StopSignals, is_stop_requested};
 pub(crate) const EPHEMERAL_API_ADDRESS: SocketAddr =
     SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
 
-const BLOCKING_TASK_INTERVAL: Duration = Duration::from_secs(20);
+/// `spawn_blocking` panics if its pool is empty and no thread can start, so its threads never time out.
+const BLOCKING_THREAD_KEEP_ALIVE: Duration = Duration::from_secs(u32::MAX as u64);
 
 /// A request waits this long for the start of a node with an archive, which can take hours.
 const ARCHIVE_START_TIMEOUT: Duration = Duration::from_secs(10);
@@ -46,10 +47,9 @@ impl NodeRunner {
         limit_allocator_arenas(self.config.memory_limit_bytes);
         let runtime = tokio::runtime::Builder::new_current_thread()
             .on_thread_park(cistern_node::moderate_wake_ups)
-            .thread_keep_alive(BLOCKING_TASK_INTERVAL * 3 / 2)
+            .thread_keep_alive(BLOCKING_THREAD_KEEP_ALIVE)
             .enable_all()
             .build()?;
-        runtime.spawn(keep_blocking_thread());
         let result = runtime.block_on(self.supervise_node(task));
         // A DNS lookup or the opening of a FIFO may still block a pool thread.
         runtime.shutdown_background();
@@ -71,7 +71,8 @@ impl NodeRunner {
             (!self.config.archive_paths.is_empty(), self.config.memory_limit_bytes);
         let report_start = async {
             tokio::time::sleep(ARCHIVE_START_TIMEOUT).await;
-            serve_unavailable(&api_listener, ARCHIVE_START_CAUSE, memory_limit_bytes).await
+            serve_unavailable(&api_listener, self.api_config.clone(), ARCHIVE_START_CAUSE, memory_limit_bytes)
+                .await
         };
         let node = tokio::select! {
             Err(error) = report_start, if has_archive => return Err(anyhow!(error).context("cannot serve the API")),
@@ -100,14 +101,6 @@ impl NodeRunner {
             signal_name = signals.receive() => bail!("{signal_name} interrupted the shutdown"),
         }
         result
-    }
-}
-
-/// `spawn_blocking` panics if its pool is empty and no thread can start, so one thread must never time out.
-async fn keep_blocking_thread() {
-    loop {
-        tokio::time::sleep(BLOCKING_TASK_INTERVAL).await;
-        tokio::task::spawn_blocking(|| {});
     }
 }
 

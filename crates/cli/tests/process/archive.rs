@@ -137,6 +137,11 @@ fn api_names_the_cause_while_an_archive_waits_for_the_headers_of_its_pin() {
     wait_until(|| process.read_log().contains("waiting for the peers' headers").then_some(()));
     let status = format!("status --api {api_address} --timeout-s 40");
     run_expecting(&mut workspace.create_command(&status), 3, "waits for a seed that has the headers");
+    for (name, value) in [("host", "other.example"), ("origin", "http://other.example")] {
+        let request = ureq::get(format!("http://{api_address}/v1/status")).header(name, value);
+        let result = request.config().proxy(None).build().call();
+        assert!(matches!(result, Err(ureq::Error::StatusCode(403))), "{name}: {result:?}");
+    }
     assert_eq!(peer.post_blocks(workspace.chain.encode_records(0..150)).0, 200);
     wait_until(|| process.read_log().contains("node started").then_some(()));
     run_expecting(&mut workspace.create_command(&format!("{status} --json")), 0, "");

@@ -79,12 +79,10 @@ struct Limits {
 ///
 /// The API has no authentication. Submitted blocks are verified, but any client can make the node download.
 pub async fn serve_api(listener: TcpListener, node: NodeHandle, config: ApiConfig) -> io::Result<Infallible> {
-    let allowed_hosts =
-        AllowedHosts { bound_ip: listener.local_addr()?.ip(), names: config.allowed_host_names };
     let memory_limit_bytes = node.memory_limit_bytes;
     let router = create_router(node.clone(), config.max_request_bytes)
-        .layer(middleware::map_response_with_state(node.get_height_offset(), heights::convert_response))
-        .layer(middleware::from_fn_with_state(Arc::new(allowed_hosts), guard::refuse_other_sites));
+        .layer(middleware::map_response_with_state(node.get_height_offset(), heights::convert_response));
+    let router = add_guard(router, &listener, config)?;
     let server = connections::serve_connections(listener, router, memory_limit_bytes);
     Ok(tokio::join!(server, node.record_first_readiness()).0)
 }
@@ -92,12 +90,20 @@ pub async fn serve_api(listener: TcpListener, node: NodeHandle, config: ApiConfi
 /// Answers each request with 503 and `cause` until the future is dropped. It is for a node that has not started yet.
 pub async fn serve_unavailable(
     listener: &TcpListener,
+    config: ApiConfig,
     cause: &'static str,
     memory_limit_bytes: u64,
 ) -> io::Result<Infallible> {
     let listener = TcpListener::from_std(listener.as_fd().try_clone_to_owned()?.into())?;
     let router = Router::new().fallback(async move || ApiError::new(StatusCode::SERVICE_UNAVAILABLE, cause));
+    let router = add_guard(router, &listener, config)?;
     Ok(connections::serve_connections(listener, router, memory_limit_bytes).await)
+}
+
+fn add_guard(router: Router, listener: &TcpListener, config: ApiConfig) -> io::Result<Router> {
+    let allowed_hosts =
+        AllowedHosts { bound_ip: listener.local_addr()?.ip(), names: config.allowed_host_names };
+    Ok(router.layer(middleware::from_fn_with_state(Arc::new(allowed_hosts), guard::refuse_other_sites)))
 }
 
 /// Serves another interface to `node` until the future is dropped, with the API's limits on connections and on headers.
