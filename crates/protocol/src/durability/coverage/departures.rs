@@ -31,10 +31,20 @@ pub(crate) struct Departures {
     /// The recounts in a row that have found too few holders. Each doubles the delay of the next.
     failure_count: u32,
     /// The epochs for which the last of them has.
-    unclaimed_epochs: RangeSet<u64>,
+    pub(super) unclaimed_epochs: RangeSet<u64>,
 }
 
 impl Departures {
+    /// Takes the `unclaimed_epochs` of the last recount before a restart.
+    pub(super) fn new(node: &NodeState, rng: &mut impl Rng, unclaimed_epochs: &[Range<u64>]) -> Self {
+        let unclaimed_epochs = unclaimed_epochs.iter().filter(|epochs| !epochs.is_empty()).cloned().collect();
+        let mut departures = Self { unclaimed_epochs, ..Self::default() };
+        if !departures.unclaimed_epochs.is_empty() {
+            departures.schedule_recount(node, rng);
+        }
+        departures
+    }
+
     /// A connection to a holder has ended, or a dial to one has failed.
     pub(crate) fn record_sample(&mut self, now: Duration) {
         self.review_period(now);

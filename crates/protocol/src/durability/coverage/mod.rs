@@ -36,7 +36,7 @@ pub(crate) use self::repair::RepairCheck;
 use self::repair::Repairer;
 use self::report::AuditResult;
 use self::schedule::{AuditKind, AuditSchedule, iter_unconfirmed_epochs};
-use self::stored_alarm::StoredAlarm;
+use self::stored_alarm::{MAX_RUN_COUNT, StoredAlarm};
 use super::SUBNET_CAP_CAUSE;
 use super::deferral::Deferral;
 use super::overlaps::select_epochs;
@@ -100,7 +100,9 @@ impl Coverage {
         let mut schedule = AuditSchedule::new(node, fetcher);
         let alarm = StoredAlarm::decode(&stored_alarm);
         let raw_tally = alarm.as_ref().and_then(|alarm| alarm.raw_tally);
-        let alarm = alarm.map(|alarm| {
+        let unclaimed_epochs = alarm.as_ref().map_or(&[][..], |alarm| &alarm.unclaimed_epochs);
+        let departures = Departures::new(node, &mut fetcher.rng, unclaimed_epochs);
+        let alarm = alarm.filter(StoredAlarm::has_audit_result).map(|alarm| {
             schedule.restore_alarm(node, fetcher, alarm.is_shortfall_persistent);
             (alarm.get_tallies(), alarm.kind)
         });
@@ -124,7 +126,7 @@ impl Coverage {
             audited_epoch_count: 0,
             repairer: Repairer::default(),
             imports: ImportRetention::default(),
-            departures: Departures::default(),
+            departures,
         };
         coverage.publish_alarm(node, false);
         coverage
@@ -351,6 +353,7 @@ impl Coverage {
             if audit.is_recount {
                 let claimed_epochs = audit.list_saved_epochs(node, peering, fetcher, true);
                 self.departures.record_recount(node, &mut fetcher.rng, &claimed_epochs);
+                self.save_alarm(node, actions);
                 return self.end_audit(node, peering, fetcher, actions);
             }
             let result = audit.summarize(node, peering, fetcher);
@@ -601,15 +604,16 @@ impl Coverage {
 
     fn save_alarm(&mut self, node: &NodeState, actions: &mut Actions) {
         // A reader audits only on request, so its alarm would never end.
-        let alarm = self.alarm.as_ref().filter(|(tallies, _)| {
-            (!tallies.is_empty() || self.raw_tally.is_some()) && node.config.role != Role::Reader
-        });
-        let is_persistent = self.schedule.is_shortfall_persistent();
-        let bytes = alarm.map_or_else(Vec::new, |(tallies, kind)| {
-            let mut alarm = StoredAlarm::new(tallies, *kind, is_persistent);
-            alarm.raw_tally = self.raw_tally;
-            alarm.encode()
-        });
+        let mut alarm = match self.alarm.as_ref().filter(|_| node.config.role != Role::Reader) {
+            Some((tallies, kind)) => {
+                let mut alarm = StoredAlarm::new(tallies, *kind, self.schedule.is_shortfall_persistent());
+                alarm.raw_tally = self.raw_tally;
+                alarm
+            }
+            None => StoredAlarm::new(&Tallies::new(), AuditKind::Sampling, false),
+        };
+        alarm.unclaimed_epochs.extend(self.departures.unclaimed_epochs.iter().take(MAX_RUN_COUNT).cloned());
+        let bytes = alarm.encode();
         if bytes != self.stored_alarm {
             self.stored_alarm = bytes.clone();
             actions.run_job(Job::SaveCoverageAlarm(bytes));

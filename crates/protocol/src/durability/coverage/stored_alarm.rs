@@ -9,9 +9,9 @@ use super::schedule::AuditKind;
 use crate::saved_rule::Tally;
 
 /// Peers' announcements decide how many runs of epochs an alarm has. Only this many, the least covered, are stored.
-const MAX_RUN_COUNT: usize = 256;
+pub(super) const MAX_RUN_COUNT: usize = 256;
 
-/// The content of `Job::SaveCoverageAlarm`, in postcard. That is empty if there is no alarm and no `raw_tally`.
+/// The content of `Job::SaveCoverageAlarm`, in postcard. That is empty if it would have no entry.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct StoredAlarm {
     runs: Vec<(Range<u64>, Tally)>,
@@ -20,6 +20,9 @@ pub(super) struct StoredAlarm {
     /// The audited epoch, if it is raw here and was not saved. It follows the other fields, and earlier releases ignore it.
     #[serde(skip)]
     pub(super) raw_tally: Option<(u64, Tally)>,
+    /// The lowest runs of epochs for which a recount has found too few holders. They follow `raw_tally`.
+    #[serde(skip)]
+    pub(super) unclaimed_epochs: Vec<Range<u64>>,
 }
 
 impl StoredAlarm {
@@ -27,16 +30,24 @@ impl StoredAlarm {
         let mut runs = Vec::from_iter(tallies.clone());
         runs.sort_by_key(|(_, tally)| (tally.verified_count, tally.claimed_count));
         runs.truncate(MAX_RUN_COUNT);
-        Self { runs, kind, is_shortfall_persistent, raw_tally: None }
+        Self { runs, kind, is_shortfall_persistent, raw_tally: None, unclaimed_epochs: Vec::new() }
     }
 
     pub(super) fn decode(bytes: &[u8]) -> Option<Self> {
         let (alarm, rest) = postcard::take_from_bytes(bytes).ok()?;
-        Some(Self { raw_tally: postcard::from_bytes(rest).ok().flatten(), ..alarm })
+        let (raw_tally, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+        Some(Self { raw_tally, unclaimed_epochs: postcard::from_bytes(rest).unwrap_or_default(), ..alarm })
+    }
+
+    pub(super) fn has_audit_result(&self) -> bool {
+        !self.runs.is_empty() || self.raw_tally.is_some()
     }
 
     pub(super) fn encode(&self) -> Vec<u8> {
-        postcard::to_vec(&(self, self.raw_tally)).expect("integers always serialize")
+        if !self.has_audit_result() && self.unclaimed_epochs.is_empty() {
+            return Vec::new();
+        }
+        postcard::to_vec(&(self, self.raw_tally, &self.unclaimed_epochs)).expect("integers always serialize")
     }
 
     pub(super) fn get_tallies(&self) -> Tallies {

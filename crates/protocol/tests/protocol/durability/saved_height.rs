@@ -116,6 +116,19 @@ fn saved_height_falls_after_a_restart_among_departed_holders() {
 }
 
 #[test]
+fn lowered_saved_height_outlasts_a_restart_until_the_holders_answer() {
+    let mut network = create_pruned_holder();
+    network.dial_failure = Some(DialFailure::Rejected);
+    let listeners = std::mem::take(&mut network.listeners);
+    assert_eq!(network.restart_node().run_for(600).get_status().saved_height, None);
+    network.listeners = listeners;
+    let status = network.restart_node().add_records(1..200).run_for(1).get_status();
+    assert_eq!((status.saved_height, status.coverage.coverage_alarm), (None, None));
+    assert_eq!(network.run_for(600).get_status().saved_height, Some(BLOCKS_PER_EPOCH - 1));
+    assert_eq!(network.restart_node().run_for(1).get_status().saved_height, Some(BLOCKS_PER_EPOCH - 1));
+}
+
+#[test]
 fn node_among_stable_holders_does_not_count_them_again() {
     let mut network = create_pruned_holder();
     let dial_count = network.dial_count;
