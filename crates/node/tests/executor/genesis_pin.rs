@@ -129,6 +129,19 @@ fn blocks_below_a_linked_pin_are_served_after_a_restart_while_the_tip_is_unchang
 }
 
 #[test]
+fn conflict_with_one_of_two_pins_ends_once_that_is_corrected() {
+    let ([chain, fork], directory) = (generate_branches(), TempDir::new().unwrap());
+    import_range(&directory, &generate_chain(u64::MAX, None), 0..100).unwrap();
+    let store = Store::open(&directory, &chain.genesis).unwrap();
+    let get_pin = |branch: &Chain| BlockPin { height: 150, id: branch.records[150].header.id };
+    store.set_pin(get_pin(&fork)).unwrap();
+    let headers = Vec::from_iter(fork.get_records(60..160).iter().map(|record| record.header.clone()));
+    store.link_headers(&headers).unwrap_err();
+    store.set_pin(get_pin(&chain)).unwrap();
+    store.check_pins().unwrap();
+}
+
+#[test]
 fn import_names_a_wrong_pin_that_follows_a_handover() {
     let pin = BlockPin { height: PIN_HEIGHT, id: generate_chain(0, None).records[0].header.id };
     let result = import_range(&TempDir::new().unwrap(), &generate_chain(u64::MAX, Some(pin)), 0..BLOCK_COUNT);

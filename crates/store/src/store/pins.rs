@@ -178,8 +178,10 @@ impl Store {
     }
 
     /// Records that hash links lead from `pin` to another block than `held`, so that later commands need no peer to know it.
+    /// With two unlinked pins, the links may come from either.
     pub(super) fn record_pin_conflict(&self, pin: BlockPin, held: BlockPin) {
         if self.directory.is_writable()
+            && self.list_unlinked_pins().iter().all(|&other| other == pin)
             && let Err(error) = self.write_blob(PIN_CONFLICT_BLOB, &format::encode_value(&Some((pin, held))))
         {
             tracing::debug!(%error, "cannot record the conflict with the pin");
