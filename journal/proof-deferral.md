@@ -24,12 +24,15 @@ Other joiners do not count. `Peers::are_loaded` divides by all connections, so i
 
 | Work | Waits for the load to end |
 | --- | --- |
-| The proof of the newest sealed epoch | Yes, unless an older one needs a proof too, the disk is at its reserve, or the node is leaving. So the next seal ends the wait. |
+| The proof of the newest sealed epoch | Yes, unless an older one needs a proof too, the disk is at its reserve, or the node is leaving. So the next seal ends the wait. So does a periodic audit, which visits the holders anyway. |
 | The proof of a partly raw epoch, against its decoder | While the node catches up, and afterwards if its connected holders are too few. Not if the decode budget is under two epochs. |
 | A joiner's census and early audits | Yes |
 | `verify`, a periodic or requested audit | No |
 
 Each wait ends after 10 minutes, since liars can announce load, or cause it.
+
+In fuzz seed 129, all nodes audit every 5 s. Those audits kept the holders loaded with no joiner, and a returning node pruned after 473 s. That led to the
+exception for periodic audits (`periodic_audit_ends_the_wait_of_a_proof`).
 
 A first version deferred every partial epoch until the load had ended. `a_partly_raw_epoch_is_not_completed_while_its_challenge_waits_for_loaded_holders` refuted
 that: a node that is still connected to all holders of its rebuild would drop them, and dial them all again later.

@@ -3,7 +3,11 @@
 - **Found by:** a model that tested the monthly limit.
 - **How it showed:** after `drain` had exited 0, the node uploaded 47 MB against a limit of 20.
 - **Cause:** the limit did not apply to a leaving node, since only that node may have what it hands over.
-- **Fix:** payloads are exempt only while the last status of a running drain was unfinished. The node keeps its connections, on which that status depends.
+- **Fix:** payloads are exempt only until the status of the drain is finished, which the node checks every 10 s. It keeps its connections, on which that status depends.
+- **A first version** took only the statuses that a client had asked for, and none after a restart. A model tester showed that an unpolled drain then passed the limit, and
+  that a restart stopped the handover.
 - **Cost:** beyond the limit, a drained node leaves requests unanswered instead of refusing them.
-- **Left:** an unfinished drain serves every peer, since any of them can be a default successor. Its requests and announcements stay exempt afterwards.
-- **Tests:** `upload_limit_yields_to_a_drain_only_until_that_has_ended`, `checks/regressions/drained_node_exceeds_upload_limit.py`.
+- **Left:** an unfinished drain serves every peer, since any of them can be a default successor. Its requests and announcements stay exempt afterwards. After a restart,
+  a drain is unfinished until the command is repeated.
+- **Tests:** `upload_limit_yields_to_a_drain_only_until_that_has_ended`, and the scripts `drained_node_exceeds_upload_limit.py`,
+  `unpolled_drain_exceeds_upload_limit.py` and `restart_ends_drain_upload_exemption.py` in `checks/regressions`.

@@ -91,8 +91,8 @@ pub(crate) struct Driver {
     seed_lookups: JoinSet<Event>,
     next_idle_check: Duration,
     next_clock_check: Duration,
-    /// Whether the last status of the drain was unfinished. The upload limit does not apply then.
-    is_handing_over: bool,
+    /// Whether the last status of a drain was finished. Otherwise the upload limit does not apply to a leaving node.
+    is_drained: bool,
     traffic_bytes_at_idle_check: u64,
     /// The time and the cause of a halt.
     halt: Option<(Duration, NodeError)>,
@@ -110,7 +110,7 @@ impl Driver {
             seed_lookups: JoinSet::new(),
             next_idle_check: now.monotonic + IDLE_CHECK_INTERVAL,
             next_clock_check: now.monotonic,
-            is_handing_over: false,
+            is_drained: false,
             traffic_bytes_at_idle_check: 0,
             halt: None,
             is_output_closed: false,
@@ -230,6 +230,10 @@ impl Driver {
             let max_error_ms = read_max_clock_error_ms(self.node.clock_offset_ms);
             batch.events.extend(max_error_ms.map(|max_error_ms| Event::ClockSynchronized { max_error_ms }));
             self.review_date(max_error_ms);
+            // No client may ask for the status.
+            if self.node.upload_meter.is_some() && self.node.protocol.is_leaving() && !self.is_drained {
+                self.report_drain_status();
+            }
         } else if self.node.upload_meter.as_ref().is_some_and(|meter| meter.awaits_confirmation(self.now)) {
             self.review_date(None);
         }
@@ -385,7 +389,7 @@ impl Driver {
 
     fn report_drain_status(&mut self) -> DrainStatus {
         let status = add_store_faults(self.node.protocol.get_drain_status(), &self.node.store);
-        self.is_handing_over = status.successors.is_some() && !status.is_drained;
+        self.is_drained = status.is_drained;
         status
     }
 
@@ -463,7 +467,7 @@ impl Driver {
             self.node.protocol.set_at_upload_limit(is_paused);
         }
         // A halted node learns of no further save.
-        if self.is_handing_over || self.halt.is_some() {
+        if self.node.protocol.is_leaving() && !self.is_drained || self.halt.is_some() {
             quota = UploadQuota::UNLIMITED;
         } else if self.node.protocol.is_leaving() {
             // The status of a finished drain depends on the connections to its successors.

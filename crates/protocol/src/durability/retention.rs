@@ -20,11 +20,10 @@ use crate::peers::DRAIN_CAPABILITY;
 use crate::peers::Peering;
 use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
+use crate::state::holders::has_too_few_holders;
 use crate::state::holders::{has_too_few_claims, is_drawn};
 use crate::state::node::NodeState;
-use crate::sync::raw_budget::{
-    MAX_RETAINED_EPOCH_COUNT, has_lost_holders, has_too_few_holders, is_unsavable, may_be_partitioned,
-};
+use crate::sync::raw_budget::{MAX_RETAINED_EPOCH_COUNT, has_lost_holders, is_unsavable, may_be_partitioned};
 use crate::witnesses::share_vote_units;
 
 /// This many are drawn uniformly, which false offers cannot bias. The others are those with the fewest offers.

@@ -431,13 +431,14 @@ impl Saver {
         self.tour.iter_mut().for_each(|tour| tour.record_visits(peering, fetcher, progress));
     }
 
-    /// Returns whether a poll was due.
+    /// Returns whether a poll was due. A node that `is_auditing` visits the holders anyway, and may itself cause their load.
     pub(crate) fn poll(
         &mut self,
         node: &mut NodeState,
         peering: &mut Peering,
         fetcher: &mut Fetcher,
         actions: &mut Actions,
+        is_auditing: bool,
     ) -> bool {
         let now = node.get_time();
         if now < self.poll_at {
@@ -453,6 +454,7 @@ impl Saver {
             return true;
         }
         if self.tour.is_none()
+            && !is_auditing
             && due_epochs.iter().all(|&epoch| self.can_defer(node, peering, fetcher, epoch))
             && (self.deferral.get_or_insert(Deferral::new(now)))
                 .review_load(now, are_holders_loaded(node, peering, fetcher))

@@ -12,7 +12,7 @@ use crate::address::Subnet;
 use crate::fetch::Peer;
 use crate::peers::Peering;
 use crate::peers::ReachedPeer;
-use crate::saved_rule::{Holder, Response, SavedRule, Verdict};
+use crate::saved_rule::{Holder, Response, SavedRule, Tally, Verdict};
 use crate::wire::event::Actions;
 use crate::wire::ids::{ConnectionId, PeerKey};
 use crate::wire::job::Job;
@@ -279,4 +279,38 @@ pub(crate) fn record_rebuild(
     });
     let holders = list_holders(node, peering, fetcher, epoch, &verified.collect());
     record_holders(node, actions, epoch, &holders);
+}
+
+/// Whether `epoch` is not saved even if every address that remains to be dialed is a holder.
+pub(crate) fn has_too_few_holders(
+    node: &NodeState,
+    peering: &Peering,
+    fetcher: &Fetcher,
+    epoch: u64,
+) -> bool {
+    let tally = count_possible_holders(node, peering, fetcher, epoch, |peer| !peer.is_suspect(), false);
+    tally.get_verdict(&node.config.coding) == Verdict::NotSaved
+}
+
+/// Counts the connected holders of `epoch` that `is_counted` accepts, every address that remains to be dialed, and, if
+/// `counts_partitioned`, the former peers whose dials have begun to time out.
+pub(crate) fn count_possible_holders(
+    node: &NodeState,
+    peering: &Peering,
+    fetcher: &Fetcher,
+    epoch: u64,
+    is_counted: impl Fn(&Peer) -> bool,
+    counts_partitioned: bool,
+) -> Tally {
+    let claimants = fetcher
+        .peers
+        .iter()
+        .filter(|(_, peer)| peer.has_durable_slice(epoch) && is_counted(peer) && !peer.info.is_introduced);
+    let mut holders = Vec::from_iter(claimants.map(|(_, peer)| describe_claim(peering, peer)));
+    let records = peering.iter_undialed_records().chain(peering.iter_congested_records(node.now));
+    let records = records.chain(peering.iter_partitioned_records(node.now).filter(|_| counts_partitioned));
+    holders.extend(
+        BTreeMap::from_iter(records.map(|record| (record.key, describe_record(record)))).into_values(),
+    );
+    node.config.get_saved_rule().count_holders(&holders)
 }

@@ -8,11 +8,12 @@ use super::Claims;
 use super::needs::{Needs, has_enough_droplets};
 use crate::fetch::Peer;
 use crate::peers::Peering;
-use crate::saved_rule::{Tally, Verdict};
+use crate::saved_rule::Verdict;
 use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
 use crate::state::holders::{
-    describe_claim, describe_record, has_too_few_claims, is_dialable, is_drawn, iter_reached_holders,
+    count_possible_holders, describe_claim, has_too_few_claims, has_too_few_holders, is_dialable, is_drawn,
+    iter_reached_holders,
 };
 use crate::state::node::NodeState;
 use crate::wire::message::MAX_NEW_BLOCK_COUNT;
@@ -249,17 +250,6 @@ fn has_raw_majority(
         && Votes::count_answers(node.config.max_holders_per_subnet, answers.into_iter()).is_majority()
 }
 
-/// Whether `epoch` is not saved even if every address that remains to be dialed is a holder.
-pub(crate) fn has_too_few_holders(
-    node: &NodeState,
-    peering: &Peering,
-    fetcher: &Fetcher,
-    epoch: u64,
-) -> bool {
-    let tally = count_possible_holders(node, peering, fetcher, epoch, |peer| !peer.is_suspect(), false);
-    tally.get_verdict(&node.config.coding) == Verdict::NotSaved
-}
-
 /// Whether it is not saved even if the suspects and the peers behind a partition are holders too. Their silence may have
 /// a local cause.
 pub(crate) fn is_unsavable(node: &NodeState, peering: &Peering, fetcher: &Fetcher, epoch: u64) -> bool {
@@ -283,27 +273,4 @@ pub(crate) fn has_lost_holders(node: &NodeState, peering: &Peering, fetcher: &Fe
         (&node.config.coding, count_possible_holders(node, peering, fetcher, epoch, |_| true, true));
     tally.claimed_count < coding.min_saved_slices
         && tally.claimed_count * SLICE_DROPLET_COUNT < coding.symbol_count.into()
-}
-
-/// Counts the connected holders of `epoch` that `is_counted` accepts, every address that remains to be dialed, and, if
-/// `counts_partitioned`, the former peers whose dials have begun to time out.
-fn count_possible_holders(
-    node: &NodeState,
-    peering: &Peering,
-    fetcher: &Fetcher,
-    epoch: u64,
-    is_counted: impl Fn(&Peer) -> bool,
-    counts_partitioned: bool,
-) -> Tally {
-    let claimants = fetcher
-        .peers
-        .iter()
-        .filter(|(_, peer)| peer.has_durable_slice(epoch) && is_counted(peer) && !peer.info.is_introduced);
-    let mut holders = Vec::from_iter(claimants.map(|(_, peer)| describe_claim(peering, peer)));
-    let records = peering.iter_undialed_records().chain(peering.iter_congested_records(node.now));
-    let records = records.chain(peering.iter_partitioned_records(node.now).filter(|_| counts_partitioned));
-    holders.extend(
-        BTreeMap::from_iter(records.map(|record| (record.key, describe_record(record)))).into_values(),
-    );
-    node.config.get_saved_rule().count_holders(&holders)
 }

@@ -190,6 +190,15 @@ impl Coverage {
         self.audit.is_some() || self.requested_audit.is_some()
     }
 
+    /// Whether the periodic audit is in progress, which visits all holders whatever their load.
+    pub(crate) fn is_auditing_periodically(&self) -> bool {
+        self.running_request.is_none()
+            && self
+                .audit
+                .as_ref()
+                .is_some_and(|audit| audit.kind == AuditKind::Sampling && !audit.is_background)
+    }
+
     /// Whether an audit outlasts the current urgent fetch.
     pub(crate) fn is_auditing_during_fetch(&self) -> bool {
         self.is_audit_paused || self.has_audit_precedence

@@ -8,8 +8,8 @@ use crate::peers::{DRAIN_CAPABILITY, Peering};
 use crate::ranges::subtract_ranges;
 use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
+use crate::state::holders::has_too_few_holders;
 use crate::state::node::NodeState;
-use crate::sync::raw_budget::has_too_few_holders;
 use crate::witnesses::draw_by_subnet;
 
 /// The most peers of which one call considers an epoch. Each takes a count of its holders.

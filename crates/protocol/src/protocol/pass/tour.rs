@@ -10,7 +10,9 @@ impl Protocol {
     pub(in crate::protocol) fn poll_tour(&mut self, is_tick: bool) {
         let Self { node, peering, fetcher, actions, saver, coverage, certificates, .. } = self;
         let now = node.get_time();
-        if !(saver.poll(node, peering, fetcher, actions) || is_tick && coverage.is_visit_review_due(now)) {
+        if !(saver.poll(node, peering, fetcher, actions, coverage.is_auditing_periodically())
+            || is_tick && coverage.is_visit_review_due(now))
+        {
             return;
         }
         let needs = [

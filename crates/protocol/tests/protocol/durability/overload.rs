@@ -84,6 +84,14 @@ fn claims_of_load_delay_a_proof_by_at_most_ten_minutes() {
 }
 
 #[test]
+fn periodic_audit_ends_the_wait_of_a_proof() {
+    let mut network = create_node(1, create_inventory(0..2), |config| {
+        config.coverage.audit_interval = std::time::Duration::from_secs(60)
+    });
+    assert_eq!(add_loaded_holders(&mut network, 0..20, Honest).run_for(200).pruned_epochs, [0]);
+}
+
+#[test]
 fn a_third_of_the_dialed_peers_and_any_inbound_ones_delay_no_proof() {
     let mut network = create_node(1, create_inventory(0..2), |_| {});
     (30..90).for_each(|slice| _ = network.add_peer(slice, Honest, None, false, false));
