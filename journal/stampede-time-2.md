@@ -13,7 +13,7 @@ now stay ready, and what that fix and the other bug fixes up to ab801bae cost th
 
 ## Result
 
-One run each, with the first table's machines and faults. The two new runs used 350 and 359 core-hours.
+The third run has [its own section](#the-run-of-ab801bae). One run each, with the first table's machines and faults. The two new runs used 350 and 359 core-hours.
 
 | | fbac5cc6 | 0a1b9987 | 161e22b3 | Target |
 | --- | --- | --- | --- | --- |
@@ -123,6 +123,25 @@ and nearly the same peers, on machines with 0.7 idle cores against 0.9.
 
 Not measured: the proofs of epoch 2, which wait until the load ends, and so began only as the run was stopped. Commits after the run removed a deeper queue of piece requests (61d4dc5d), and changed the requests of a host that lacks CPU time (e1cc97b1), which these machines may trigger.
 
+## The run of ab801bae
+
+**The holders do not stay ready: more lose readiness than before the fix, and for longer.** One run with the same scenario, machine sizes and power loss, for 466 core-hours, of which 195 went to starting the machines.
+
+| | 161e22b3 | ab801bae |
+| --- | --- | --- |
+| Holders that lost readiness | 60 | **135** |
+| Their time not ready, s: p50, most | 10, 110 | 80, 255 |
+| Limit, s | 192 | 188 |
+| Worst group's p99, s | 309 | 318 |
+| All joiners, s: p50, p90, last | 277, 292, 310 | 291, 307, 334 |
+| Worst group's median `download_ratio` | 1.13 | 1.13 |
+| Joiners over the cap | 0 | 0 |
+| Idle honest uplink: before the seal, after it, last minute | 2, 5, 10% | 4, 9, 12% |
+| Steal time on the holders' machines, 80 to 300 s | 4% | 19% |
+
+The runs differ by 58 commits and by their machines, so neither difference can be attributed to the fix. Besides the steal time, machines 100, 204, 251, 313 and 325 were at times unreachable from many joiners.
+This run also lasted 423 s instead of 385. [The bug's file](bugs/unbounded_slots_starve_followers.md#on-500-machines) says who lost readiness.
+
 ## Data
 
-`scenarios/scale/reports/` has `home-stampede.json` and `home-stampede-samples.json.xz` of 161e22b3, and `home-stampede-0a1b9987-samples.json.xz`. `experiments/tabulate_stampede.py` prints these tables and further ones.
+`scenarios/scale/reports/` has `home-stampede.json.xz` and `home-stampede-samples.json.xz` of ab801bae. The earlier runs' files have their commits in their names. `experiments/tabulate_stampede.py` prints these tables and further ones.

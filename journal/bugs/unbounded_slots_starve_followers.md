@@ -36,4 +36,20 @@ the limit without its later exemptions for fast responses.
 - **Further introduced holders for a lagging follower.** The samples suggested it: 9 such peers against 11. But the traced followers had 20 to 35 sources, and their fastest were often idle.
 - **A bound by the duration of responses.** Slow clients lengthen them as a full uplink does, and a base duration that is measured under load only rises.
 
-The stampede has not run on machines with this fix.
+## On 500 machines
+
+**The bug is open.** In [one run of ab801bae](../stampede-time-2.md#the-run-of-ab801bae), which has the fix, 135 of 1,813 undialable holders lost readiness, for 80 s at the median and 255 s at most. No dialable one did.
+Each reported a delivered block over 75 s old, and all had the newest header at 240 s, so they lacked bodies. At 260 s, 87 were not ready at once, and four still were not at the end.
+
+| Medians of undialable holders, 80 to 300 s | Lost readiness | Stayed ready | Lost it at 161e22b3 |
+| --- | --- | --- | --- |
+| Verified, MB of the chain's 88 | 72 | 88 | 84 |
+| From introduced holders; from dialed ones, MB | 43; 22 | 60; 23 | 50; 23 |
+| Introduced; dialed holders that send at 200 s | 4; 3 | 8; 6 | 6; 6 |
+| Idle share of the machine's cores | 33% | 32% | 40% |
+
+They receive too little from introduced holders, and the 24 dialed ones do not make up for it. By quartile of the number of introduced holders (under 9.4, 11, 12.6, and more), 85, 33, 11 and 6 lost readiness.
+So further introduced holders for a lagging follower, rejected above from the simulator's traces, is the next design to try.
+
+They are on 103 machines, none on the one holders' machine that was partly unreachable, and their own machines were no busier than others. But steal time was five times that of the earlier run, which may have slowed
+their sources. Whether the limit on responses itself lowers the sources' rate was not isolated; the idle share of the uplinks rose from 5 to 9% after the seal. No test on one machine shows the remaining loss.
