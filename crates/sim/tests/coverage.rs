@@ -153,14 +153,20 @@ fn repair_keeps_history_in_a_network_that_has_too_few_slices() {
 #[test]
 fn minting_keeps_history_after_every_node_is_replaced() {
     let churn = "day_s = 2\nleave_fraction = 0.1\njoin_fraction = 0.1\nselect = 'oldest'\nuntil_s = 21\naudit_interval_s = 600";
-    let create_groups = |expect_ready: bool| {
-        let keys = format!("state = 'empty'\nstart_s = 25\nexpect_ready = {expect_ready}");
-        write_liars(24, "{ kind = 'corrupt' }") + &write_group("newcomer", 1, &keys)
+    let run_replacement = |churn: &str, start_s: u32, expect_ready: bool| {
+        let keys = format!("state = 'empty'\nstart_s = {start_s}\nexpect_ready = {expect_ready}");
+        let groups = write_liars(24, "{ kind = 'corrupt' }") + &write_group("newcomer", 1, &keys);
+        run_churn(start_s + 20, churn, 48, &groups)
     };
-    let (report, with_minting) = run_churn(45, churn, 48, &create_groups(true));
-    assert_eq!((with_minting.original_honest_count, with_minting.final_node_count), (0, 72), "{report}");
+    // Joiners serve rebuilt epochs from memory for `REQUEST_LINGER_TIME` (30 s) after a request, with or without
+    // minting. A newcomer that starts at `late_start_s` finds only stored slices.
+    let (early_start_s, late_start_s) = (25, 60);
+    for start_s in [early_start_s, late_start_s] {
+        let (report, with_minting) = run_replacement(churn, start_s, true);
+        assert_eq!((with_minting.original_honest_count, with_minting.final_node_count), (0, 72), "{report}");
+    }
 
-    let (report, without) = run_churn(45, &format!("{churn}\nminting = false"), 48, &create_groups(false));
+    let (report, without) = run_replacement(&format!("{churn}\nminting = false"), late_start_s, false);
     assert!(without.not_ready_reason.unwrap().contains("height 0 is unavailable"), "{report}");
 }
 
