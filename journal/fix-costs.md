@@ -14,3 +14,68 @@ Each file in `bugs/` has the cost of its own fix. This compares fbac5cc6 with e5
 
 Only the returning nodes' download lies outside the noise. It is the [whole droplet from each holder](bugs/verify_counts_stalling_holders.md#cost) that a proof now needs.
 Commit 0e3f5ab0 removed about 40% of that increase in the simulator, and was not timed on processes.
+
+## The later fixes
+
+This compares d4ea747a with ce49dfe0, in release builds on 32 idle EPYC cores, with `CISTERN_PORT_MAPPING=false`:
+`cistern-testnet run scenarios/NAME.toml --seed 7303`, three alternating runs each and no warm-up. None had a violation or a joiner that was never ready.
+
+| Scenario | Figure | d4ea747a | ce49dfe0 |
+| --- | --- | --- | --- |
+| `poison` | Slowest newcomer, s | 19.7, 19.5, 19.4 | 19.4, 19.4, 19.5 |
+| | Median `download_ratio` | 1.037, 1.041, 1.035 | 1.035, 1.031, 1.033 |
+| | Holders' CPU, s | 139, 136, 133 | 125, 132, 136 |
+| `home-link` | Slowest newcomer, s | 36.8, 37.2, 37.1 | 37.2, 37.2, 37.1 |
+| | Median `download_ratio` | 1.030, 1.029, 1.031 | 1.032, 1.029, 1.030 |
+| | Holders' CPU, s | 87.7, 92.8, 91.6 | 91.8, 93.8, 99.0 |
+| | Newcomers' peak memory, MiB | 404, 420, 418 | 431, 443, 435 |
+| `stampede` | Slowest newcomer, s | 43.6, 41.2, 42.4 | 42.8, 43.0, 40.7 |
+| | Slowest returning node, s | 30.1, 28.9, 27.8 | 26.3, 28.8, 25.3 |
+| | Newcomers' median `download_ratio` | 1.072, 1.072, 1.073 | 1.071, 1.073, 1.070 |
+| | Returning nodes' median `download_ratio` | 1.145, 1.160, 1.161 | 1.154, 1.161, 1.148 |
+| | Holders' CPU, s | 573, 571, 574 | 555, 568, 585 |
+
+No time to readiness and no download ratio is worse outside the noise. In `home-link`, the holders' median CPU time is 2% higher, with overlapping ranges,
+and the newcomers' peak memory is 4% higher, with disjoint ranges. Three runs establish neither. In `stampede` the cores were 92 to 97% busy.
+
+### No link limit
+
+`fat-pipe` with the same seed and `TMPDIR=/dev/shm`, as committed (`cores = 2`) and with `cores = 8`, on another machine. None had a violation.
+
+| Scenario | Figure | d4ea747a | ce49dfe0 |
+| --- | --- | --- | --- |
+| `fat-pipe`, 2 cores | Ready, s | 5.84, 4.18, 4.08 | 4.06, 4.32, 4.71 |
+| | Steady GB/s | 1.16, 1.31, 1.39 | 1.43, 1.29, 1.17 |
+| | CPU s/GB | 1.85, 1.43, 1.40 | 1.36, 1.44, 1.59 |
+| | `download_ratio` | 1.010, 1.008, 1.010 | 1.010, 1.011, 1.010 |
+| | Holders' CPU, s | 40.6, 27.9, 27.8 | 27.4, 27.7, 30.3 |
+| `fat-pipe`, 8 cores | Ready, s | 2.85, 2.63, 2.68 | 2.49, 2.71, 2.95 |
+| | Steady GB/s | 2.34, 2.47, 2.38 | 2.57, 2.34, 2.20 |
+| | CPU s/GB | 1.90, 1.71, 1.87 | 1.64, 1.80, 1.89 |
+| | `download_ratio` | 1.010, 1.010, 1.010 | 1.010, 1.010, 1.010 |
+| | Holders' CPU, s | 23.9, 23.4, 24.2 | 22.7, 24.0, 26.5 |
+
+All ranges overlap. The runs last 2.5 to 6 s and vary by 10% or more, so a smaller cost would not show. One newcomer spreads its requests over 180 honest holders,
+so this does not test the load limit of 551a5d79 on a single busy server.
+
+### POST latency
+
+One node without peers on ext4, blocks of 100 KB, sequential requests on one connection: 300 of one block, or 200 of ten. All returned 200.
+Sparse means a certificate on every tenth block and on checkpoints.
+
+| Request | Figure | d4ea747a | ce49dfe0 |
+| --- | --- | --- | --- |
+| One block, schedule | p50, ms | 3.05, 2.72, 3.30 | 3.15, 2.93, 3.47 |
+| | p99, ms | 4.84, 5.02, 5.21 | 4.51, 5.89, 6.10 |
+| One certified block, no schedule | p50, ms | 3.56, 2.66, 3.16 | 2.85, 3.02, 3.57 |
+| | p99, ms | 5.67, 4.13, 5.28 | 5.91, 4.92, 6.00 |
+| Ten certified blocks, schedule | p50, ms | 6.86, 6.53, 6.89 | 7.07, 6.71, 7.74 |
+| | p99, ms | 9.81, 9.67, 9.73 | 10.27, 9.41, 11.34 |
+| Ten blocks, sparse, schedule | p50, ms | 6.15, 5.32, 6.42 | 6.32, 6.12, 6.26 |
+| | p99, ms | 8.71, 8.08, 9.39 | 8.88, 9.80, 9.69 |
+| Ten blocks, sparse, no schedule | p50, ms | 7.02, 6.05, 7.26 | **7.63, 7.64, 8.58** |
+| | p99, ms | 9.80, 10.57, 10.05 | 9.86, 10.80, 11.85 |
+
+Only sparse certificates without a schedule have disjoint ranges: the median rises by 0.6 ms, or 9%. That agrees with the extra sync for each group that 3b406989 added
+([the bug](bugs/interrupted_post_forgets_first_hand.md)), but that commit was not timed alone. A disk with slower syncs would pay more.
+The medians with a schedule are 2 to 3% higher, with overlapping ranges.

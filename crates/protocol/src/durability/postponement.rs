@@ -6,11 +6,11 @@ use std::time::Duration;
 use cistern_code::{SLICE_DROPLET_COUNT, SliceId};
 use rangemap::RangeSet;
 
-use super::overlaps::{select_epochs, sum_overlaps};
 use crate::history::availability::{FetchState, UnavailableWatch, is_claimed};
 use crate::history::streams::Streams;
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
+use crate::state::overlaps::{select_epochs, sum_overlaps};
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 /// The delay of a retry doubles with each failure up to the maximum, which bounds the time that false claims waste.

@@ -6,10 +6,10 @@ use cistern_code::statement::Topic;
 use rangemap::RangeSet;
 
 use super::manifests::ARCHIVE_OUTAGE_TIME;
-use crate::durability::{find_common_heights, find_raw_majority_epochs};
 use crate::peers::{HolderSearch, Peering};
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
+use crate::state::raw_offers::{find_common_heights, find_raw_majority_epochs};
 use crate::wire::event::Actions;
 use crate::wire::message::ARCHIVE_SLICE;
 

@@ -22,7 +22,6 @@ use super::policy::get_audit_target_count;
 use super::report::{AuditResult, AuditSummary};
 use super::schedule::AuditKind;
 use crate::durability::drain::{are_shards_claimed, list_guarded_slices};
-use crate::durability::overlaps::{select_epochs, sum_overlaps};
 use crate::durability::transfer_durations::TransferDurations;
 use crate::fetch::{Need, PendingRequest, Priority, Requester};
 use crate::history::reads::PeelSession;
@@ -34,6 +33,7 @@ use crate::state::holders::{
     is_dialable, is_permanent,
 };
 use crate::state::node::NodeState;
+use crate::state::overlaps::{select_epochs, sum_overlaps};
 use crate::wire::event::Actions;
 use crate::wire::ids::{ConnectionId, PeerKey, RequestId};
 use crate::wire::message::Request;

@@ -14,7 +14,6 @@ use rangemap::RangeSet;
 use super::estimate::Tallies;
 use super::repair::STALL_TIMEOUT;
 use super::schedule::draw_early_time;
-use crate::durability::overlaps::select_epochs;
 use crate::history::rebuild::Rebuild;
 use crate::peers::Peering;
 use crate::ranges::subtract_ranges;
@@ -22,6 +21,7 @@ use crate::saved_rule::Tally;
 use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
+use crate::state::overlaps::select_epochs;
 
 /// A network that is starting looks unsaved too, so the claims must not grow for the delay of an early audit with this
 /// backoff: 5 to 9 minutes with default epochs.

@@ -6,11 +6,11 @@ use rangemap::RangeSet;
 
 use super::Audit;
 use crate::durability::coverage::policy::are_slices_sufficient;
-use crate::durability::overlaps::select_epochs;
 use crate::peers::Peering;
 use crate::saved_rule::{Tally, Verdict};
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
+use crate::state::overlaps::select_epochs;
 use crate::state::proofs::AuditFindings;
 
 impl Audit {

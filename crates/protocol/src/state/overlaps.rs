@@ -6,7 +6,7 @@ use std::ops::{Add, Sub};
 use rangemap::{RangeMap, RangeSet};
 
 /// Returns, for each epoch below `epoch_count`, the sum of the values of the `terms` that contain it.
-pub(super) fn sum_overlaps<'a, T: Copy + Default + Eq + Add<Output = T> + Sub<Output = T>>(
+pub(crate) fn sum_overlaps<'a, T: Copy + Default + Eq + Add<Output = T> + Sub<Output = T>>(
     terms: impl Iterator<Item = (&'a RangeSet<u64>, T)>,
     epoch_count: u64,
 ) -> RangeMap<u64, T> {
@@ -27,7 +27,7 @@ pub(super) fn sum_overlaps<'a, T: Copy + Default + Eq + Add<Output = T> + Sub<Ou
 }
 
 /// The epochs whose value in `sums` satisfies `predicate`.
-pub(super) fn select_epochs<T: Clone + Eq>(
+pub(crate) fn select_epochs<T: Clone + Eq>(
     sums: &RangeMap<u64, T>,
     predicate: impl Fn(&T) -> bool,
 ) -> RangeSet<u64> {
