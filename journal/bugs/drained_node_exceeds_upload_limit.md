@@ -8,6 +8,6 @@
   that a restart stopped the handover.
 - **Cost:** beyond the limit, a drained node leaves requests unanswered instead of refusing them.
 - **Left:** an unfinished drain serves every peer, since any of them can be a default successor. Its requests and announcements stay exempt afterwards. After a restart,
-  a drain is unfinished until the command is repeated.
+  a drain is unfinished until the command is repeated (`restarted_drained_node_exceeds_upload_limit.py` is expected to fail).
 - **Tests:** `upload_limit_yields_to_a_drain_only_until_that_has_ended`, and the scripts `drained_node_exceeds_upload_limit.py`,
   `unpolled_drain_exceeds_upload_limit.py` and `restart_ends_drain_upload_exemption.py` in `checks/regressions`.
