@@ -10,7 +10,7 @@ use cistern_store::{Store, StoreError};
 pub(crate) use self::certifiers::{Certifiers, find_probe_height};
 use self::certifiers::{Signers, is_within_trusting_period, list_term_ends};
 pub use self::halt::{ClearedHalt, ForkError, clear_halt};
-pub(crate) use self::halt::{check_directory, prepare_directory};
+pub(crate) use self::halt::{check_directory, find_misjudged_fork, prepare_directory};
 
 /// What certified conflicting headers show about their branch and the pin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -164,7 +164,14 @@ impl Fork {
     /// Whether retired validators certified the fork at or above `start_height`.
     pub(crate) fn has_retired_certifiers_from(&self, start_height: Option<u64>) -> bool {
         self.certifiers == Certifiers::Retired
-            && matches!((&self.conflict, start_height), (ChainError::Conflict { height, .. }, Some(start)) if *height >= start)
+            && self.get_conflict_height().zip(start_height).is_some_and(|(height, start)| height >= start)
+    }
+
+    fn get_conflict_height(&self) -> Option<u64> {
+        match self.conflict {
+            ChainError::Conflict { height, .. } => Some(height),
+            _ => None,
+        }
     }
 }
 

@@ -144,7 +144,8 @@ fn check_no_fork(context: &Context, batch: &HeaderBatch) -> Result<(), BlockErro
         Branch::New if allows_handovers(ledger) && batch.first_height <= store.get_next_height() => {
             let is_retired = fork.certifiers == Certifiers::Retired;
             if is_retired {
-                fork.record_retired_evidence(store, batch);
+                fork.record_retired_evidence(ledger, store, batch);
+                context.fork_review.request_review();
             }
             BlockError::UncertifiedFork {
                 reason: describe_difference(batch),

@@ -14,6 +14,7 @@ use cistern_store::{Store, StoreError};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::detached_chain::DetachedChain;
+use super::fork_review::ForkReview;
 use super::job_state::{ArchiveServer, CachedShardResponse, PieceCache, ScheduleState};
 use super::read_buffer::ReadBuffer;
 use super::staging::StagedHeaders;
@@ -74,6 +75,7 @@ pub(super) struct Context {
     pub(super) detached_chain: Mutex<DetachedChain>,
     /// Held by a submission and by a prune. A submission removes the saved marks of its epochs, and skips the bodies that are raw.
     pub(super) prune_lock: Mutex<()>,
+    pub(super) fork_review: ForkReview,
     pub(super) pieces: PieceCache,
     pub(super) read_buffer: ReadBuffer,
     /// Whether a ledger has submitted blocks, of which this node may have the only copy.
@@ -126,6 +128,7 @@ impl Context {
             submitted_headers: StagedHeaders::default(),
             detached_chain: Mutex::default(),
             prune_lock: Mutex::default(),
+            fork_review: ForkReview::default(),
             pieces: PieceCache::default(),
             read_buffer: ReadBuffer::default(),
             has_submissions: AtomicBool::default(),

@@ -16,8 +16,10 @@ use cistern_store::StoreError;
 use self::unsaved::UnsavedScrub;
 use super::Report;
 use super::context::Context;
+use super::fork_review::review_retired_fork;
 use crate::directory::has_reader_mark;
 use crate::pending_copies::{extend_retry_delay, is_retry_due};
+use crate::worker::Worker;
 
 /// The least time between the scrubs of two epochs.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(5);
@@ -44,7 +46,7 @@ const TICK_INTERVAL: Duration = Duration::from_secs(1);
 const RECOVERY_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Runs until the sender of `stop_signal` is dropped.
-pub(super) fn run_maintenance(context: &Arc<Context>, stop_signal: &Receiver<()>) {
+pub(super) fn run_maintenance(context: &Arc<Context>, chain_worker: &Worker, stop_signal: &Receiver<()>) {
     // A random start lets a node that restarts often cover every epoch too.
     let mut epoch = rand::random_range(0..=context.store.get_epoch_count());
     let mut scrub_at = Instant::now() + SCRUB_INTERVAL;
@@ -77,6 +79,7 @@ pub(super) fn run_maintenance(context: &Arc<Context>, stop_signal: &Receiver<()>
                 continue;
             }
         }
+        review_retired_fork(context, chain_worker);
         context.report_archive_fault(is_recovery_due);
         if is_retry_due(&context.store) {
             return stop_for_pending_copy(context);

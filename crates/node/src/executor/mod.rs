@@ -33,6 +33,7 @@ mod delivery;
 mod detached_chain;
 mod dispatch;
 mod drain;
+mod fork_review;
 mod header_read;
 mod job_state;
 mod maintenance;
@@ -153,10 +154,11 @@ impl Executor {
         context.publish_first_hand_heights();
         let (stop_sender, stop_signal) = mpsc::channel();
         let maintenance_worker = Worker::new("maintenance", 2);
-        context.spawn_task(&maintenance_worker, move |context| {
-            maintenance::run_maintenance(context, &stop_signal)
-        });
         let chain_worker = Arc::new(Worker::new("chain", 1));
+        context.spawn_task(&maintenance_worker, {
+            let chain_worker = chain_worker.clone();
+            move |context| maintenance::run_maintenance(context, &chain_worker, &stop_signal)
+        });
         // The first is never idle. The second can run the tasks of all other workers, if no further thread starts.
         if let Err(error) = maintenance_worker.ensure_thread().and_then(|()| chain_worker.ensure_thread()) {
             context.report_fatal(format!("cannot start a worker thread: {error}"));

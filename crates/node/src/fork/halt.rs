@@ -5,7 +5,7 @@
 //! fork-evidence                text, for the validators
 //! fork-evidence.<unix ms>      the evidence of a halt that has ended
 //! fork-evidence.retired        text; the first fork of validators past their trusting period, which halts nothing
-//! blobs/retired-fork           its headers, which each start judges again
+//! blobs/retired-fork           the headers of the highest such fork, which are judged again after a start or a step of the clock
 //! ```
 //!
 //! Crash behavior: the superblock records the halt, and so does the name `fork-evidence`. The reserve is renamed before it
@@ -74,8 +74,9 @@ impl Fork {
         }
     }
 
-    /// Reports a fork of validators past their trusting period. Leaked keys can sign any number, so only one is stored.
-    pub(crate) fn record_retired_evidence(&self, store: &Store, batch: &HeaderBatch) {
+    /// Reports a fork of validators past their trusting period. Leaked keys can sign any number, so only the headers
+    /// of the highest are stored: its validators were the last to retire.
+    pub(crate) fn record_retired_evidence(&self, ledger: &dyn Ledger, store: &Store, batch: &HeaderBatch) {
         let (conflict, path) = (&self.conflict, store.get_directory_path().join(RETIRED_FILE_NAME));
         tracing::error!(
             "{conflict}; the trusting period of their validators has ended, so the node does not halt: either they \
@@ -87,7 +88,9 @@ impl Fork {
         {
             tracing::error!("cannot write {}: {error}; fork evidence:\n{}", path.display(), self.evidence);
         }
-        if !matches!(store.read_blob(RETIRED_BLOB), Ok(Some(_)))
+        let stored_fork =
+            read_retired_batch(store).and_then(|(_, batch)| Self::find(ledger, store, &batch).ok()?);
+        if stored_fork.is_none_or(|fork| fork.get_conflict_height() < self.get_conflict_height())
             && let Err(error) = store.write_blob(
                 RETIRED_BLOB,
                 &postcard::to_vec(&(store.get_next_height(), batch)).expect("a batch always serializes"),
@@ -98,9 +101,13 @@ impl Fork {
     }
 }
 
+fn read_retired_batch(store: &Store) -> Option<(u64, HeaderBatch)> {
+    postcard::from_bytes(&store.read_blob(RETIRED_BLOB).ok()??).ok()
+}
+
 /// Returns the stored fork of retired validators if it must now halt the node. A fast clock may have ended their period.
-fn find_misjudged_fork(ledger: &dyn Ledger, store: &Store) -> Option<Fork> {
-    let (next_height, batch): (u64, _) = postcard::from_bytes(&store.read_blob(RETIRED_BLOB).ok()??).ok()?;
+pub(crate) fn find_misjudged_fork(ledger: &dyn Ledger, store: &Store) -> Option<Fork> {
+    let (next_height, batch) = read_retired_batch(store)?;
     // A kill or damage may have taken the handover that retired its validators.
     if store.get_next_height() < next_height || store.get_anchored_heights().overlaps(&(0..next_height)) {
         return None;

@@ -191,6 +191,28 @@ fn fork_of_retired_validators_halts_a_later_start_within_their_trusting_period()
     }
 }
 
+/// The verdicts of a node with a shorter period are those of a fast clock.
+#[test]
+fn fork_that_a_fast_clock_took_for_retired_halts_a_running_node() {
+    let start_ms = (std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() - 10_000 - 3000) * 1000;
+    let generate_branch = |height, period_s| generate_timed_chain(height, 300, start_ms, Some(period_s));
+    // The validators of height 50 retired 11,500 s ago, and those of height 350 10,000 s ago.
+    for fork_heights in [[350, 350], [50, 350], [350, 50]] {
+        let mut fast_harness = Harness::with_headers(&generate_branch(u64::MAX, 9000));
+        for height in fork_heights {
+            fast_harness.append_headers(0, generate_branch(height, 9000).encode_headers(0..700)).unwrap_err();
+        }
+        assert_eq!(fast_harness.store.get_halt(), None);
+        let blob = fast_harness.store.read_blob("retired-fork").unwrap().unwrap();
+        let held = generate_branch(u64::MAX, 11_000);
+        let mut harness = Harness::with_headers(&held);
+        harness.store.write_blob("retired-fork", &blob).unwrap();
+        harness.restart_executor(&held.genesis);
+        harness.wait_until(|harness| !harness.fatal_errors.is_empty());
+        assert_eq!(harness.store.get_halt().map(|block| block.height), Some(350), "{fork_heights:?}");
+    }
+}
+
 #[test]
 fn fork_of_retired_validators_halts_no_start_that_has_lost_their_handover() {
     let (held, branch) = (generate_chain(u64::MAX), generate_chain(50));
