@@ -19,6 +19,7 @@ mod runner;
 mod signals;
 mod stderr;
 mod table;
+mod thread_failure;
 mod units;
 
 use std::ffi::OsString;
@@ -115,7 +116,7 @@ struct Interrupted {
 
 /// Runs one `cistern` command. The first of `arguments` is the program's name.
 ///
-/// It installs signal handlers, and must not be called from within a tokio runtime. `hooks` apply to the commands
+/// It installs signal handlers and a panic hook, and must not be called from within a tokio runtime. `hooks` apply to the commands
 /// that run a node.
 pub fn run(arguments: impl IntoIterator<Item = OsString>, hooks: NodeHooks) -> ExitCode {
     let result = Arguments::command().try_get_matches_from(arguments).map_err(Into::into);
@@ -162,6 +163,7 @@ fn run_command(matches: &ArgMatches, hooks: NodeHooks) -> Result<()> {
     let arguments = Arguments::from_arg_matches(matches)?;
     let (_, command_matches) = matches.subcommand().expect("clap requires a subcommand");
     signals::install_handlers()?;
+    thread_failure::install_panic_hook();
     let progress_bars = logging::start_logging(arguments.verbose);
     match arguments.command {
         Command::Node(options) => node::run_node(options.merge_config_file(command_matches)?, hooks),

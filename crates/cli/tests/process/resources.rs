@@ -131,3 +131,21 @@ fn disk_error_of_an_incomplete_post_is_reported() {
         assert!(cause.starts_with("cannot buffer the request body"), "{cause}");
     }
 }
+
+#[test]
+fn commands_that_can_start_no_thread_exit_with_the_cause() {
+    let workspace = Workspace::new(10);
+    workspace.write_file("blocks", workspace.chain.encode_records(0..10));
+    let seed = RunningNode::start(workspace.create_node_command("node --data-dir seed"));
+    let network = format!("--genesis genesis.toml --peer {}", seed.listen_address);
+    for mut command in [
+        workspace.create_node_command("node --data-dir data"),
+        workspace.create_node_command(&format!("rebuild --data-dir data --peer {}", seed.listen_address)),
+        workspace.create_command(&format!("get 0 {network}")),
+        workspace.create_command(&format!("verify --network {network}")),
+    ] {
+        // No stack of this size can be mapped.
+        command.env("RUST_MIN_STACK", (1_u64 << 60).to_string());
+        run_expecting(&mut command, 1, "error: cannot start a thread");
+    }
+}
