@@ -7,7 +7,11 @@
 - **A first version** took only the statuses that a client had asked for, and none after a restart. A model tester showed that an unpolled drain then passed the limit, and
   that a restart stopped the handover.
 - **Cost:** beyond the limit, a drained node leaves requests unanswered instead of refusing them.
-- **Left:** an unfinished drain serves every peer, since any of them can be a default successor. Its requests and announcements stay exempt afterwards. After a restart,
-  a drain is unfinished until the command is repeated (`restarted_drained_node_exceeds_upload_limit.py` is expected to fail).
-- **Tests:** `upload_limit_yields_to_a_drain_only_until_that_has_ended`, and the scripts `drained_node_exceeds_upload_limit.py`,
+- **Left:** an unfinished drain serves every peer, since any of them can be a default successor. Its requests and announcements stay exempt afterwards.
+- **After a restart** the exemption returned, since only the mark of a leaving node was durable. `blobs/finished-drain` now records whether the last status was
+  finished, before a client gets that status. A node that starts with it applies the whole limit until `drain` is repeated. No status reads the record, so
+  a restarted drain still proves everything again. If a full disk refuses the record, the exemption returns as before.
+- **Tests:** `upload_limit_yields_to_a_drain_only_until_that_has_ended`,
+  `upload_limit_applies_after_the_restart_of_a_drained_node_until_the_drain_is_repeated`, and the scripts
+  `drained_node_exceeds_upload_limit.py`, `restarted_drained_node_exceeds_upload_limit.py`,
   `unpolled_drain_exceeds_upload_limit.py` and `restart_ends_drain_upload_exemption.py` in `checks/regressions`.

@@ -25,7 +25,7 @@ use crate::manifests::ManifestProgress;
 use crate::seeds::resolve_seeds;
 use crate::stream_request::{MAX_READ_COUNT, StreamError, StreamRequest, check_readable};
 use crate::transport::{Transport, UploadQuota};
-use crate::upload_meter::{MAX_DATE_ERROR_MS, UploadMeter};
+use crate::upload_meter::{DrainProgress, MAX_DATE_ERROR_MS, UploadMeter};
 use crate::wake_moderation::set_wake_interval;
 
 /// Unused pool memory is released after an interval in which the sockets carried few bytes. At that rate the
@@ -60,6 +60,7 @@ pub(crate) struct Components {
     pub(crate) pool: BufferPool,
     pub(crate) seeds: Vec<String>,
     pub(crate) upload_meter: Option<UploadMeter>,
+    pub(crate) drain_progress: DrainProgress,
     pub(crate) clock_offset_ms: i64,
     pub(crate) max_stream_count: usize,
     /// See [`NodeConfig::is_temporary`](crate::NodeConfig::is_temporary).
@@ -91,8 +92,6 @@ pub(crate) struct Driver {
     seed_lookups: JoinSet<Event>,
     next_idle_check: Duration,
     next_clock_check: Duration,
-    /// Whether the last status of a drain was finished. Otherwise the upload limit does not apply to a leaving node.
-    is_drained: bool,
     traffic_bytes_at_idle_check: u64,
     /// The time and the cause of a halt.
     halt: Option<(Duration, NodeError)>,
@@ -110,7 +109,6 @@ impl Driver {
             seed_lookups: JoinSet::new(),
             next_idle_check: now.monotonic + IDLE_CHECK_INTERVAL,
             next_clock_check: now.monotonic,
-            is_drained: false,
             traffic_bytes_at_idle_check: 0,
             halt: None,
             is_output_closed: false,
@@ -231,7 +229,10 @@ impl Driver {
             batch.events.extend(max_error_ms.map(|max_error_ms| Event::ClockSynchronized { max_error_ms }));
             self.review_date(max_error_ms);
             // No client may ask for the status.
-            if self.node.upload_meter.is_some() && self.node.protocol.is_leaving() && !self.is_drained {
+            if self.node.upload_meter.is_some()
+                && self.node.protocol.is_leaving()
+                && !self.node.drain_progress.is_finished()
+            {
                 self.report_drain_status();
             }
         } else if self.node.upload_meter.as_ref().is_some_and(|meter| meter.awaits_confirmation(self.now)) {
@@ -381,7 +382,18 @@ impl Driver {
                 }
                 _ = reply.send(Ok(self.report_drain_status()));
             }
-            Command::GetDrainStatus(reply) => _ = reply.send(self.report_drain_status()),
+            Command::GetDrainStatus(reply) => {
+                let was_finished = self.node.drain_progress.is_finished();
+                let status = self.report_drain_status();
+                if status.is_drained && !was_finished {
+                    // The caller may kill the node next, so it gets a new status after the save of the progress.
+                    let commands = self.node.handle.commands.clone();
+                    let repeat_command = move |_| _ = commands.send(Command::GetDrainStatus(reply));
+                    self.node.executor.save_state("drain progress", |_| Ok(()), repeat_command);
+                } else {
+                    _ = reply.send(status);
+                }
+            }
             Command::Shutdown => return ControlFlow::Break(Ok(())),
         }
         ControlFlow::Continue(())
@@ -389,7 +401,10 @@ impl Driver {
 
     fn report_drain_status(&mut self) -> DrainStatus {
         let status = add_store_faults(self.node.protocol.get_drain_status(), &self.node.store);
-        self.is_drained = status.is_drained;
+        if self.node.drain_progress.record_status(&status) {
+            let progress = self.node.drain_progress;
+            self.node.executor.save_state("drain progress", move |store| progress.save(store), drop);
+        }
         status
     }
 
@@ -467,11 +482,10 @@ impl Driver {
             self.node.protocol.set_at_upload_limit(is_paused);
         }
         // A halted node learns of no further save.
-        if self.node.protocol.is_leaving() && !self.is_drained || self.halt.is_some() {
+        if self.halt.is_some() {
             quota = UploadQuota::UNLIMITED;
         } else if self.node.protocol.is_leaving() {
-            // The status of a finished drain depends on the connections to its successors.
-            quota.traffic_end = UploadQuota::UNLIMITED.traffic_end;
+            quota = self.node.drain_progress.extend_quota(quota);
         }
         self.node.transport.set_upload_quota(quota);
         if let Some(record) = meter.start_save(self.now) {

@@ -28,7 +28,7 @@ use crate::port_mapping::maintain_mapping;
 use crate::read_cache::ReadCache;
 use crate::signer::{SignerThread, wait_for_declaration};
 use crate::transport::SocketLimits;
-use crate::upload_meter::UploadMeter;
+use crate::upload_meter::{DrainProgress, UploadMeter};
 
 const HEADER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -221,6 +221,7 @@ fn create_components(
     let read_cache = ReadCache::open(&config, &store);
     let upload_meter =
         config.monthly_upload_limit_bytes.map(|limit_bytes| UploadMeter::load(&store, limit_bytes));
+    let drain_progress = DrainProgress::load(&store);
     let (command_sender, commands) = mpsc::unbounded_channel();
     let handle = NodeHandle {
         commands: command_sender,
@@ -249,6 +250,7 @@ fn create_components(
         pool,
         seeds,
         upload_meter,
+        drain_progress,
         clock_offset_ms,
         max_stream_count,
         is_temporary,

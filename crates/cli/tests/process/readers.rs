@@ -190,6 +190,30 @@ fn upload_limit_yields_to_a_drain_only_until_that_has_ended() {
 }
 
 #[test]
+fn upload_limit_applies_after_the_restart_of_a_drained_node_until_the_drain_is_repeated() {
+    let (workspace, flags) = (Workspace::new(BLOCK_COUNT), "--monthly-upload-limit 4MiB");
+    let start_node =
+        |flags: &str| RunningNode::start(workspace.create_node_command(&format!("node {flags}")));
+    let drain_node = |source: &RunningNode, directory: &str| {
+        let successor = start_node(&format!("--data-dir {directory} --peer {}", source.listen_address));
+        let arguments = format!(
+            "drain --api {} --successor {} --timeout-s 120",
+            source.api_address, successor.listen_address
+        );
+        run_expecting(&mut workspace.create_command(&arguments), 0, "");
+    };
+    let mut source = start_source(&workspace, BLOCK_COUNT, flags);
+    drain_node(&source, "first");
+    source.stop(Signal::KILL);
+    let source = start_node(&format!("--data-dir source {flags}"));
+    assert_eq!(source.get_json("/v1/drain").1["is_drained"], false);
+    let arguments = format!("rebuild --data-dir joiner --timeout-s 3 --peer {}", source.listen_address);
+    run_expecting(&mut workspace.create_node_command(&arguments), 3, "");
+    assert_eq!(get_byte_count(&source, "uploaded_bytes"), 0);
+    drain_node(&source, "second");
+}
+
+#[test]
 #[ignore = "uploads 480 MiB"]
 fn node_uses_15_16_of_a_large_monthly_upload_limit() {
     const LIMIT_BYTES: u64 = 512 << 20;

@@ -3,6 +3,7 @@
 //! The window rolls. It thus fits any billing day, and the nodes of a network do not all pause at the end of a month.
 //! Payloads are saved before they are sent, so neither a crash nor a failed save forgets any.
 
+mod exemption;
 mod history;
 #[cfg(test)]
 mod tests;
@@ -12,6 +13,7 @@ use std::time::Duration;
 use cistern_protocol::Now;
 use cistern_store::Store;
 
+pub(crate) use self::exemption::DrainProgress;
 use self::history::UploadHistory;
 use crate::transport::UploadQuota;
 
