@@ -31,6 +31,10 @@ pub enum LayoutError {
     HeightOutsideEpoch { height: u64, heights: Range<u64> },
     #[error("the body at height {height} was not added")]
     MissingBody { height: u64 },
+    #[error(
+        "two reads of the bodies of heights {heights:?} returned different bytes; check the disk and the memory"
+    )]
+    InconsistentRead { heights: Range<u64> },
     #[error("sample range {range:?} is not within a droplet of {symbol_bytes} bytes")]
     InvalidSample { range: Range<usize>, symbol_bytes: usize },
     #[error("{0}")]

@@ -49,3 +49,27 @@ fn hashes_need_every_body() {
     let result = hasher.finish(&[0], 0, &BufferPool::new(), |_, _, _| Ok(()));
     assert!(matches!(result, Err(LayoutError::MissingBody { height: 0 })));
 }
+
+#[test]
+fn bit_that_differs_from_the_verified_body_is_an_error() {
+    let epoch = TestEpoch::from_lengths(16, &[30_000, 20, 45_000]);
+    for (flipped_height, flipped_offset) in [(0, 0), (0, 29_999), (1, 7), (2, 20_000), (2, 44_999)] {
+        for max_stripe_bytes in [0, usize::MAX] {
+            let mut hasher = SliceHasher::new(epoch.layout.clone());
+            for (height, body) in (0..).zip(&epoch.bodies) {
+                hasher.add_body(&ProvenBody::new(&epoch.layout, height, body).unwrap());
+            }
+            let mut bodies = Vec::from_iter(epoch.bodies.iter().map(|body| body.to_vec()));
+            bodies[flipped_height][flipped_offset] ^= 1;
+            let result =
+                hasher.finish(&[0], max_stripe_bytes, &BufferPool::new(), |height, offset, output| {
+                    output.copy_from_slice(&bodies[height as usize][offset as usize..][..output.len()]);
+                    Ok(())
+                });
+            assert!(
+                matches!(result, Err(LayoutError::InconsistentRead { heights }) if heights == (0..3)),
+                "height {flipped_height}, offset {flipped_offset}, max_stripe_bytes {max_stripe_bytes}"
+            );
+        }
+    }
+}
