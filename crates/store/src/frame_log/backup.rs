@@ -4,8 +4,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::FrameLog;
 use super::log_file::{FIRST_FRAME_OFFSET, read_synced_length, write_file_header};
+use super::{FrameLog, Writer};
 use crate::error::{Result, catch_damage};
 use crate::file::File;
 use crate::format::{FRAME_HEADER_BYTES, FrameHeader, Preamble};
@@ -26,7 +26,13 @@ impl FrameLog {
 
     /// Durably writes `bytes` over the damaged ones at `offset`. If the backup fails, it still writes: the damage would
     /// otherwise cost those frames, and all after a frame header, at the next load.
-    pub(super) fn overwrite_damage(&self, file: &Arc<File>, offset: u64, bytes: &[u8]) -> Result<()> {
+    pub(super) fn overwrite_damage(
+        &self,
+        writer: &mut Writer,
+        file: &Arc<File>,
+        offset: u64,
+        bytes: &[u8],
+    ) -> Result<()> {
         let offsets = offset..offset + bytes.len() as u64;
         let frames = self.iter_locations(..).filter(|location| Arc::ptr_eq(&location.file, file));
         let length = frames.map(|location| location.get_end_offset()).fold(offsets.end, u64::max);
@@ -46,6 +52,10 @@ impl FrameLog {
         file.write_bytes(offset, bytes)?;
         file.sync_data()?;
         remove_repair_backup(&self.directory, &file.id);
+        // The backup for appends may have copied the damage, so the next write replaces it.
+        if writer.file.as_ref().is_some_and(|current| Arc::ptr_eq(current, file)) {
+            writer.backup_length = 0;
+        }
         Ok(())
     }
 

@@ -54,7 +54,7 @@ impl FrameLog {
                 bytes.extend(location.header.encode(&self.preamble));
                 bytes.extend(payload);
             }
-            self.overwrite_damage(file, run[0].0.offset, &bytes)
+            self.overwrite_damage(&mut writer, file, run[0].0.offset, &bytes)
         });
         let Err(error) = result else { return Ok(()) };
         tracing::warn!("{error}");

@@ -25,7 +25,7 @@ impl FrameLog {
             self.needs_rescan.store(true, Ordering::SeqCst);
             if damage.cause.is_permanent() {
                 tracing::warn!(path = %damage.path.display(), offset, "restoring a damaged frame header");
-                self.overwrite_damage(&file, offset, &header.encode(&self.preamble))
+                self.overwrite_damage(&mut writer, &file, offset, &header.encode(&self.preamble))
                     .inspect_err(|_| writer.needs_rewrite = true)?;
             }
         }

@@ -159,6 +159,31 @@ fn neighbors_survive_a_destroyed_sector_during_a_repair() {
     }
 }
 
+/// The sync of height 5 copies the first sector while its frame header is damaged.
+#[test]
+fn repaired_sector_survives_its_destruction_by_a_later_append() {
+    let chain = create_chain(7, 1500);
+    for write_count in 0.. {
+        let file_system = MemoryFileSystem::default();
+        let store = chain.open_store(&file_system);
+        confirm_blocks(&chain, &store, 0..5).unwrap();
+        file_system.edit_file(RAW_LOG, |data| data[FIRST_FRAME_OFFSET] ^= 1);
+        confirm_blocks(&chain, &store, 5..6).unwrap();
+        store.scrub_epoch(0).unwrap();
+        file_system.set_faults(Faults {
+            failing_writes: file_system.get_write_count() + write_count..u64::MAX,
+            keeps_disk_before_failure: true,
+            ..Default::default()
+        });
+        if confirm_blocks(&chain, &store, 6..7).is_ok() {
+            break;
+        }
+        let file_system =
+            file_system.copy_before_failure().copy_after_destructive_power_loss(0.5, write_count);
+        assert_blocks_survive(&chain, &file_system, 6);
+    }
+}
+
 #[test]
 fn destroyed_sector_that_is_unreadable_is_written_whole() {
     let (chain, original) = (create_chain(6, 1500), MemoryFileSystem::default());
