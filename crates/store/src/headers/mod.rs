@@ -153,11 +153,11 @@ impl HeaderStore {
         Ok(store)
     }
 
-    /// Calls `before_seal` with the epochs that `headers` seal, before it stores any new header.
+    /// Calls `before_seal` with the new ones of `headers` and the epochs that they seal, before it stores any of them.
     pub fn append_headers(
         &self,
         headers: &VerifiedHeaders,
-        before_seal: impl FnOnce(&[EpochSummary]) -> Result<()>,
+        before_seal: impl FnOnce(&[Header], &[EpochSummary]) -> Result<()>,
     ) -> Result<Vec<EpochSummary>> {
         if self.packs.needs_sync() {
             self.sync()?;
@@ -181,7 +181,7 @@ impl HeaderStore {
 
         let new_headers = &headers.get_headers()[(overlap.end - overlap.start) as usize..];
         let epochs: Vec<_> = new_headers.iter().filter_map(|header| sealer.push_header(header)).collect();
-        before_seal(&epochs)?;
+        before_seal(new_headers, &epochs)?;
         self.remove_stale_certificates(cursor.clone(), new_headers)?;
         for (_, part) in split_heights(next_height..heights.end) {
             cursor = segment.extend(headers, part, self.genesis.get_declarations());

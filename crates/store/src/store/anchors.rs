@@ -173,6 +173,13 @@ impl Store {
         Ok(self.find_unchecked_pin().map_or(linked_end, |_| linked_end.min(self.get_next_height())))
     }
 
+    /// Returns the first `max_count` proven ancestors of anchors from `first_height` on.
+    pub(super) fn list_proven_ancestors(&self, first_height: u64, max_count: usize) -> Vec<BlockPin> {
+        let hash_links = self.hash_links.lock();
+        let entries = hash_links.ancestor_ids.range(first_height..).take(max_count);
+        entries.map(|(&height, &id)| BlockPin { height, id }).collect()
+    }
+
     fn remove_anchors_below(&self, height: u64) {
         let ancestor_ids = &mut self.hash_links.lock().ancestor_ids;
         *ancestor_ids = ancestor_ids.split_off(&height);

@@ -21,10 +21,11 @@ impl Store {
     pub fn append_headers(&self, headers: &VerifiedHeaders) -> Result<Vec<EpochSummary>> {
         self.directory.check_writable()?;
         let linked_pins = self.list_pins_linked_by(headers.get_heights().end);
-        let epochs = self.headers.append_headers(headers, |epochs| {
+        let epochs = self.headers.append_headers(headers, |new_headers, epochs| {
             self.check_surviving_data(headers, epochs)?;
             self.remove_stale_shards(headers.get_headers())?;
-            self.remove_stale_epochs(epochs)
+            self.remove_stale_epochs(epochs)?;
+            self.record_pin_ancestors(new_headers, &linked_pins)
         })?;
         self.mark_pins_linked(linked_pins);
         self.link_stored_pins();

@@ -103,6 +103,8 @@ pub struct Store {
     /// Serializes the updates of the bundle ids.
     bundle_id_lock: Mutex<()>,
     hash_links: Mutex<anchors::HashLinks>,
+    /// Serializes the updates of the record of pin ancestors.
+    pin_ancestor_lock: Mutex<()>,
     startup_damage: Vec<Damage>,
     /// The result of the last check of the directory.
     directory_fault: Mutex<Option<StoreFault>>,
@@ -269,6 +271,7 @@ impl Store {
             epoch_id_lock: Mutex::default(),
             bundle_id_lock: Mutex::default(),
             hash_links: Mutex::default(),
+            pin_ancestor_lock: Mutex::default(),
             startup_damage,
             directory_fault: Mutex::default(),
             replayed_header_count,
@@ -287,6 +290,7 @@ impl Store {
                 .superblock
                 .update_in_memory(|superblock| (superblock.required, superblock.suspect_epochs) = derived);
         }
+        store.remove_damaged_pin_records();
         store.load_linked_pins()?;
         // A store must open read-only and on a full disk too. A running node repeats this work.
         _ = store.recover_files();
@@ -299,7 +303,7 @@ impl Store {
         if let Err(error) = store.adopt_fork_evidence().and(store.link_detached_segments()) {
             tracing::warn!("{error}");
         }
-        store.load_pin_ancestor()?;
+        store.load_pin_ancestors()?;
         store.link_stored_pins();
         store.record_linked_pins();
         Ok(store)
@@ -334,7 +338,7 @@ impl Store {
             superblock.advance_tip(&cursor);
         })?;
         self.record_linked_pins();
-        self.record_pin_ancestor()?;
+        self.record_pin_ancestors(&[], &[])?;
         self.headers.certificates.save_summaries()
     }
 

@@ -2,13 +2,13 @@
 //!
 //! ```text
 //! blobs/linked-pins   the pins that the chain through the durable tip was found to contain
-//! blobs/pin-ancestor  a durable tip, and the pins above it that were found to descend from it
+//! blobs/pin-ancestor  the blocks that can be the tip after a crash, and the pins that were found to descend from them
 //! blobs/pin-conflict  a pin above the tip, and a held block that was found not to be its ancestor
 //! ```
 //!
 //! A pin whose header is damaged or lost cannot be checked again, so only that blob keeps the node in service.
 
-use cistern_ledger::BlockPin;
+use cistern_ledger::{BlockPin, CHECKPOINT_INTERVAL, Header};
 
 use super::{Store, read_blob_value};
 use crate::error::{Result, StoreError, catch_damage};
@@ -17,6 +17,9 @@ use crate::format;
 const LINKED_PINS_BLOB: &str = "linked-pins";
 const PIN_ANCESTOR_BLOB: &str = "pin-ancestor";
 const PIN_CONFLICT_BLOB: &str = "pin-conflict";
+
+/// This many anchors above the tip are recorded in advance, so that most appends write no record.
+const MAX_RECORDED_ANCHOR_COUNT: usize = 256;
 
 impl Store {
     /// Returns the newest block whose header was ever synced.
@@ -112,29 +115,57 @@ impl Store {
         cursor.next_height.checked_sub(1).map(|height| BlockPin { height, id: cursor.parent_id })
     }
 
+    /// Removes each record of pins whose bytes are proven wrong, since no later write may replace it.
+    pub(super) fn remove_damaged_pin_records(&self) {
+        for name in [LINKED_PINS_BLOB, PIN_ANCESTOR_BLOB, PIN_CONFLICT_BLOB] {
+            if let Err(error) = self.node_state.scrub_blob(name) {
+                tracing::warn!("{error}");
+            }
+        }
+    }
+
+    fn read_pin_ancestors(&self) -> Result<(Vec<BlockPin>, Vec<BlockPin>)> {
+        read_blob_value(&self.directory, PIN_ANCESTOR_BLOB)
+    }
+
     /// Links the pins that an earlier process found to descend from the present tip.
-    pub(super) fn load_pin_ancestor(&self) -> Result<()> {
-        let (ancestor, pins): (Option<BlockPin>, Vec<BlockPin>) =
-            read_blob_value(&self.directory, PIN_ANCESTOR_BLOB)?;
-        if ancestor == self.get_tip() && ancestor == self.get_durable_tip() {
+    pub(super) fn load_pin_ancestors(&self) -> Result<()> {
+        let (ancestors, pins) = self.read_pin_ancestors()?;
+        // A lost tip may be on another branch.
+        if self.get_tip().is_some_and(|tip| ancestors.contains(&tip))
+            && self.get_durable_tip().is_none_or(|tip| tip.height < self.get_next_height())
+        {
             self.mark_pins_linked(pins);
         }
         Ok(())
     }
 
     /// Records the linked pins above the durable tip, so that a restart does not withhold the blocks below them.
-    pub(super) fn record_pin_ancestor(&self) -> Result<()> {
-        let (ancestor, unlinked_pins) = (self.get_durable_tip(), self.list_unlinked_pins());
-        let is_descendant = |pin: &BlockPin| !unlinked_pins.contains(pin) && !self.is_below_durable_end(pin);
-        let pins = Vec::from_iter(self.iter_pins().filter(is_descendant));
-        let value = format::encode_value(&(ancestor, &pins));
-        if pins.is_empty()
-            || catch_damage(self.read_blob(PIN_ANCESTOR_BLOB))?
-                .is_ok_and(|stored| stored.as_ref() == Some(&value))
-        {
+    ///
+    /// Call it before `new_headers` are written, which link `new_pins`. A crash can end the chain at any of their checkpoints.
+    pub(super) fn record_pin_ancestors(&self, new_headers: &[Header], new_pins: &[BlockPin]) -> Result<()> {
+        let _guard = self.pin_ancestor_lock.lock();
+        let unlinked_pins = self.list_unlinked_pins();
+        let pins = Vec::from_iter(self.iter_pins().filter(|pin| {
+            !self.is_below_durable_end(pin) && (new_pins.contains(pin) || !unlinked_pins.contains(pin))
+        }));
+        if pins.is_empty() {
             return Ok(());
         }
-        self.write_blob(PIN_ANCESTOR_BLOB, &value)
+        let checkpoints =
+            new_headers.iter().filter(|header| header.height.is_multiple_of(CHECKPOINT_INTERVAL));
+        let new_tips = (checkpoints.chain(new_headers.last()))
+            .map(|header| BlockPin { height: header.height, id: header.id });
+        let mut ancestors = Vec::from_iter(self.get_tip().into_iter().chain(new_tips));
+        let (recorded_ancestors, recorded_pins) = self.read_pin_ancestors()?;
+        if recorded_pins == pins && ancestors.iter().all(|block| recorded_ancestors.contains(block)) {
+            return Ok(());
+        }
+        // The new record omits the blocks below the tip.
+        self.headers.sync()?;
+        let end_height = ancestors.last().map_or(0, |block| block.height + 1);
+        ancestors.extend(self.list_proven_ancestors(end_height, MAX_RECORDED_ANCHOR_COUNT));
+        self.write_blob(PIN_ANCESTOR_BLOB, &format::encode_value(&(ancestors, pins)))
     }
 
     /// Only the durable tip keeps the directory on the branch of a recorded pin.

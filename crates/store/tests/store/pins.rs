@@ -1,5 +1,6 @@
 //! Pins beside damaged headers, and the proofs of a pinned chain.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -11,7 +12,7 @@ use cistern_ledger::{
 use cistern_store::{Store, StoreError};
 
 use crate::chain::{Chain, build_parameters};
-use crate::memory_file_system::MemoryFileSystem;
+use crate::memory_file_system::{Faults, MemoryFileSystem};
 
 const BLOCK_COUNT: u64 = 1000;
 
@@ -231,4 +232,74 @@ fn anchors_below_a_pin_grow_with_the_bytes_of_the_headers_and_not_with_their_han
         let anchor_count = store.read_known_blocks(0..BLOCK_COUNT).unwrap().len();
         assert!(anchor_count.abs_diff(expected_count) <= expected_count / 10, "{anchor_count}");
     }
+}
+
+/// Returns a store of `chain` that has linked its pin, and has synced the headers below 257.
+fn open_below_pin(chain: &Chain, file_system: &MemoryFileSystem) -> Store {
+    let store = chain.open_store(file_system);
+    store.link_headers(&chain.get_headers(257..BLOCK_COUNT)).unwrap();
+    restore_headers(&store, chain, 0..257).unwrap();
+    store.sync().unwrap();
+    store
+}
+
+#[test]
+fn pin_stays_linked_after_a_crash_at_any_write_of_further_headers() {
+    let chain = generate_pinned_chain(900).0;
+    let mut next_heights = BTreeSet::new();
+    for write_count in 0.. {
+        let file_system = MemoryFileSystem::default();
+        let store = open_below_pin(&chain, &file_system);
+        file_system.set_faults(Faults {
+            failing_writes: file_system.get_write_count() + write_count..u64::MAX,
+            keeps_disk_before_failure: true,
+            ..Default::default()
+        });
+        let result = [257..300, 300..800, 800..850, 850..BLOCK_COUNT].into_iter().try_for_each(|heights| {
+            store.append_headers(&chain.verify_headers(heights.clone()))?;
+            if heights.end == 800 { Ok(()) } else { store.sync() }
+        });
+        if result.is_ok() {
+            break;
+        }
+        let file_system = file_system.copy_before_failure();
+        let power_losses =
+            [0.0, 0.5].map(|probability| file_system.copy_after_power_loss(probability, write_count));
+        for file_system in power_losses.into_iter().chain([file_system.copy_after_kill()]) {
+            let store = chain.open_store(&file_system);
+            assert_eq!(store.find_unlinked_pin(), None, "write_count {write_count}");
+            next_heights.insert(store.get_next_height());
+        }
+    }
+    assert!(next_heights.is_superset(&[257, 300, 513, 769, 800, 850].into()), "{next_heights:?}");
+}
+
+#[test]
+fn pin_is_unlinked_after_a_kill_on_another_branch() {
+    let ((chain, pin), fork) = (generate_pinned_chain(900), generate_chain(400, None));
+    let file_system = MemoryFileSystem::default();
+    drop(open_below_pin(&chain, &file_system));
+    let store = fork.open_store(&file_system);
+    store.append_headers(&fork.verify_headers(257..513)).unwrap();
+    let store = chain.open_store(&file_system.copy_after_kill());
+    assert_eq!((store.get_next_height(), store.find_unlinked_pin()), (513, Some(pin)));
+}
+
+#[test]
+fn appends_through_known_anchors_do_not_replace_the_record() {
+    let (chain, file_system) = (generate_pinned_chain(900).0, MemoryFileSystem::default());
+    let store = open_below_pin(&chain, &file_system);
+    let inode = file_system.find_inode("blobs/pin-ancestor");
+    restore_headers(&store, &chain, 257..513).unwrap();
+    restore_headers(&store, &chain, 513..769).unwrap();
+    assert_eq!((store.get_next_height(), file_system.find_inode("blobs/pin-ancestor")), (769, inode));
+}
+
+#[test]
+fn damaged_record_of_a_reached_pin_is_removed() {
+    let (chain, file_system) = (generate_pinned_chain(900).0, MemoryFileSystem::default());
+    restore_headers(&open_below_pin(&chain, &file_system), &chain, 257..BLOCK_COUNT).unwrap();
+    file_system.edit_file("blobs/pin-ancestor", |data| *data.last_mut().unwrap() ^= 1);
+    drop(chain.open_store(&file_system));
+    assert_eq!(chain.open_store(&file_system).check_integrity().unwrap().damage, []);
 }
