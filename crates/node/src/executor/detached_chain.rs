@@ -18,6 +18,7 @@ type CertifiedHeader = (Header, Option<Certificate>);
 
 impl DetachedChain {
     /// Continues the chain with `prefixes`, or starts another. Returns whether they link it, which makes its blocks anchors.
+    /// An error leaves the chain unchanged.
     pub(super) fn link_headers(
         &mut self,
         store: &Store,
@@ -33,6 +34,8 @@ impl DetachedChain {
             return Ok(false);
         };
         let parent = BlockPin { height: first.height - 1, id: first.parent_id };
+        store.link_headers(headers)?;
+        let is_parent_known = store.read_known_blocks(parent.height..first.height)?.contains(&parent);
         if self.blocks.last() != Some(&parent) {
             (self.blocks, self.first_headers) = (vec![parent], Vec::new());
         }
@@ -41,8 +44,7 @@ impl DetachedChain {
         let entries =
             headers.iter().cloned().zip(certificates[certificates.len() - headers.len()..].iter().cloned());
         self.first_headers.extend(entries.take(kept_length as usize - self.first_headers.len()));
-        store.link_headers(headers)?;
-        if store.read_known_blocks(parent.height..first.height)?.contains(&parent) {
+        if is_parent_known {
             store.add_anchors(self.blocks.drain(..));
             // A repeated submission links by its parent, and may end before the next anchor.
             let last_height = first_height + self.first_headers.len() as u64 - 1;

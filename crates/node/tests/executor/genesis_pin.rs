@@ -21,6 +21,10 @@ use crate::harness::Harness;
 const PIN_HEIGHT: u64 = 805;
 
 fn generate_chain(fork_height: u64, pin: Option<BlockPin>) -> Chain {
+    generate_sized_chain(fork_height, pin, 1)
+}
+
+fn generate_sized_chain(fork_height: u64, pin: Option<BlockPin>, body_bytes: usize) -> Chain {
     let parameters = ChainParameters {
         max_block_bytes: 64_000,
         declarations: Declarations { pin, ..Default::default() },
@@ -28,7 +32,11 @@ fn generate_chain(fork_height: u64, pin: Option<BlockPin>) -> Chain {
     };
     let mut builder = rotating::ChainBuilder::new(&parameters, 300.try_into().unwrap()).unwrap();
     let records = (0..BLOCK_COUNT).map(|height| {
-        builder.append_block(height * 5000, vec![u8::from(height >= fork_height)].into(), height % 10 == 9)
+        builder.append_block(
+            height * 5000,
+            vec![u8::from(height >= fork_height); body_bytes].into(),
+            height % 10 == 9,
+        )
     });
     Chain { records: records.collect(), genesis: builder.get_genesis().clone(), epochs: Vec::new() }
 }
@@ -289,4 +297,20 @@ fn blocks_that_are_posted_above_a_gap_become_anchors_once_they_reach_the_pin() {
     let blocks = harness.store.read_known_blocks(0..600).unwrap();
     assert_eq!(Vec::from_iter(blocks.iter().map(|block| block.height)), [199, 256, 512, 599]);
     assert!(blocks.iter().all(|block| chain.records[block.height as usize].header.id == block.id));
+}
+
+/// A submission is read in groups of 2 MiB. The first, heights 600 to 709, is valid.
+#[test]
+fn failed_submission_keeps_the_blocks_above_a_gap() {
+    let id = generate_sized_chain(u64::MAX, None, 20_000).records[PIN_HEIGHT as usize].header.id;
+    let pin = Some(BlockPin { height: PIN_HEIGHT, id });
+    let [chain, fork] = [u64::MAX, 50].map(|fork_height| generate_sized_chain(fork_height, pin, 20_000));
+    for second_group in [fork.encode_stream(710..810), chain.encode_stream(710..720)[..1000].to_vec()] {
+        let invalid_stream = [chain.encode_stream(600..710), second_group].concat();
+        let mut harness = Harness::new(&chain.genesis);
+        for stream in [chain.encode_stream(200..600), invalid_stream, chain.encode_stream(600..810)] {
+            harness.submit_blocks(stream).unwrap_err();
+        }
+        assert_eq!(harness.store.find_anchor_height(), Some(199));
+    }
 }

@@ -158,15 +158,19 @@ fn link_detached_records(
     }
     let mut input = RecordInput::new(&*context.genesis.ledger, source)?;
     let (mut chain, mut height) = (std::mem::take(&mut *context.detached_chain.lock()), first_height);
-    while input.has_records() && context.store.get_anchored_heights().contains(&height) {
-        let prefixes = Vec::from_iter(input.read_group()?.into_iter().map(|record| record.prefix));
-        height = height.saturating_add(prefixes.len() as u64);
-        if chain.link_headers(&context.store, prefixes).map_err(BlockError::from)? {
-            break;
+    let mut link_groups = || {
+        while input.has_records() && context.store.get_anchored_heights().contains(&height) {
+            let prefixes = Vec::from_iter(input.read_group()?.into_iter().map(|record| record.prefix));
+            height = height.saturating_add(prefixes.len() as u64);
+            if chain.link_headers(&context.store, prefixes).map_err(BlockError::from)? {
+                break;
+            }
         }
-    }
+        Ok(())
+    };
+    let result = link_groups();
     *context.detached_chain.lock() = chain;
-    Ok(())
+    result
 }
 
 /// Returns the heights of the records, which are not synced yet. The groups before an invalid one stay stored.
