@@ -5,6 +5,6 @@
 - **Cause:** only the import read certificates from the files, and it skips what is indexed.
 - **Fix:** the [repair from the files](archive_keeps_damaged_headers.md).
 - **Test:** `damaged_certificates_are_restored_from_the_archive` in `crates/node/tests/node/archive.rs`, and the script.
-- **Still open:** of overlapping files, only the indexed copy of a record is read. A certificate that only another copy has must come from a peer.
-  The index has one position for each height, so a fix needs a second index or a scan of all files for each repair.
-  `certificate_that_only_an_overlapping_file_has_is_restored` is its expected failure.
+- **Overlapping files:** the index has one position for each height, so a certificate that only another copy had was not restored. If the indexed record has none, the
+  repair now searches the later files, [as `import` does](derived_schedule_refuses_overlap.md). That costs one read of each later file's first record, and a scan of the
+  prefixes in the overlap. Test: `certificate_that_only_an_overlapping_file_has_is_restored`.

@@ -5,7 +5,10 @@
 - **Cause:** the builder schedules a height if any of its records has a certificate, and `import` checks every record, also a repeated one.
 - **Fix:** `import` accepts a record without its scheduled certificate if it has already read that block, and the directory has the certificate.
 - **Rejected by argument:** scheduling only the heights at which every record has a certificate. One stripped stream would then make the network drop the others'.
-- **Left:** if only a later input has the certificate, `import` refuses the earlier record, and names it. Accepting it would store blocks before their
-  certificates, and report a wrong schedule only at the end of an archive.
-- **Tests:** `repeated_record_needs_no_certificate_that_an_earlier_input_had`, `checks/regressions/derived_schedule_refuses_overlap.py`, and the expected failure
-  `record_needs_no_certificate_that_a_later_input_has`.
+- **A later input:** if only that has the certificate, `import` now seeks it there before it stores the record. Each later file has a cursor, so it is scanned once
+  more, and only as far as the overlap. Accepting the record and checking at the end would store blocks before their certificates, and report a wrong schedule hours late.
+  Below a pin, a repeated record was refused too, because its first copy was only spooled.
+- **Cost:** a wrong schedule is reported after one read of each later file's first record. A false certificate that was found this way is reported at the record that lacked it.
+- **Limit:** a pipe can be read only once, so it supplies no certificate to an earlier input.
+- **Tests:** `repeated_record_needs_no_certificate_that_an_earlier_input_had`, `record_needs_no_certificate_that_a_later_input_has`,
+  `certificates_of_a_stripped_input_come_from_any_later_files`, `checks/regressions/derived_schedule_refuses_overlap.py`.

@@ -6,6 +6,7 @@
 //! measurements.
 
 mod archive;
+mod certificate_search;
 mod group;
 mod input;
 mod lookahead;
@@ -33,6 +34,7 @@ use parking_lot::Mutex;
 
 pub(crate) use self::archive::ResumePoint;
 pub use self::archive::{ArchiveReader, BlockRun};
+pub(crate) use self::certificate_search::CertificateSearch;
 pub use self::input::ImportInput;
 pub use self::pipe::PipeRelay;
 pub(crate) use self::restoration::build_chain_batch;

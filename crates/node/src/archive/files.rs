@@ -10,13 +10,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cistern_code::{Buffer, BufferPool};
-use cistern_ledger::{Ledger, Parsed, RecordPrefix};
+use cistern_ledger::{Certificate, Header, Ledger, Parsed, RecordPrefix};
 use cistern_store::{PendingCalls, StoreError};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 
 use super::index::{ArchiveIndex, RecordPosition};
-use super::timeout::TimedReader;
+use super::timeout::{LONG_READ_TIMEOUT, TimedReader};
+use crate::import::{CertificateSearch, ImportInput};
 
 /// This many concurrent readers of consecutive heights each continue where they were, without a scan.
 const MAX_RECENT_POSITION_COUNT: usize = 64;
@@ -70,7 +71,16 @@ impl ArchiveFiles {
         timeout: Duration,
         read: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> Result<T, StoreError> {
-        let (files, file_index) = (self.clone(), self.get_file_index(height));
+        self.read_file_with_timeout(self.get_file_index(height), timeout, read)
+    }
+
+    fn read_file_with_timeout<T: Send + 'static>(
+        self: &Arc<Self>,
+        file_index: usize,
+        timeout: Duration,
+        read: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> Result<T, StoreError> {
+        let files = self.clone();
         (self.timed_reader.run_read(file_index, timeout, move || read(&files))).map_err(|error| {
             StoreError::Io { operation: "read", path: self.paths[file_index].clone(), error }
         })
@@ -97,6 +107,34 @@ impl ArchiveFiles {
     /// Returns the header and the certificate at `height`, which the caller must verify.
     pub(crate) fn read_unchecked_prefix(&self, height: u64) -> Result<RecordPrefix, ArchiveFault> {
         self.read_record(height, |_, prefix, _| Ok(prefix))
+    }
+
+    pub(crate) fn create_certificate_search(&self) -> CertificateSearch {
+        CertificateSearch::new(self.paths.iter().cloned().map(ImportInput::Path))
+    }
+
+    /// Returns an unverified certificate of `header` from a file after that of its indexed record, unless `is_stopping`.
+    pub(crate) fn find_overlapping_certificate(
+        self: &Arc<Self>,
+        search: &mut CertificateSearch,
+        header: &Header,
+        is_stopping: impl Fn() -> bool,
+    ) -> Result<Option<Certificate>, StoreError> {
+        let first_index = self.get_file_index(header.height) + 1;
+        while !is_stopping()
+            && let Some((file_index, cursor)) = search.find_cursor(first_index, header.height)
+        {
+            let (mut next_cursor, header) = (cursor.clone(), header.clone());
+            let certificate;
+            (certificate, *cursor) =
+                self.read_file_with_timeout(file_index, LONG_READ_TIMEOUT, move |files| {
+                    (next_cursor.scan_records(&*files.ledger, &header), next_cursor)
+                })?;
+            if certificate.is_some() {
+                return Ok(certificate);
+            }
+        }
+        Ok(None)
     }
 
     /// Calls `read` with the result of `locate_body`.

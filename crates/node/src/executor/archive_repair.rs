@@ -12,7 +12,7 @@ use rangemap::RangeSet;
 use super::chain;
 use super::context::Context;
 use crate::archive::{Archive, LONG_READ_TIMEOUT};
-use crate::import::build_chain_batch;
+use crate::import::{CertificateSearch, build_chain_batch};
 use crate::worker::Worker;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -107,10 +107,18 @@ impl ArchiveRepair<'_> {
     fn restore_certificates(&self, first_height: u64, heights: &RangeSet<u64>) -> RepairResult {
         let end_interval = heights.last().map_or(0, |heights| get_interval(heights.end - 1) + 1);
         let intervals = (get_interval(first_height)..end_interval).take_while(|_| !self.is_stopping());
-        intervals.map(|interval| self.restore_interval(interval, heights)).fold(Ok(()), Result::and)
+        let mut search = self.archive.files.create_certificate_search();
+        intervals
+            .map(|interval| self.restore_interval(interval, heights, &mut search))
+            .fold(Ok(()), Result::and)
     }
 
-    fn restore_interval(&self, interval: u64, heights: &RangeSet<u64>) -> RepairResult {
+    fn restore_interval(
+        &self,
+        interval: u64,
+        heights: &RangeSet<u64>,
+        search: &mut CertificateSearch,
+    ) -> RepairResult {
         let Context { store, genesis, .. } = &**self.context;
         let interval_heights = get_interval_heights(interval);
         let is_lost = store.find_lost_certificate(interval_heights.clone()).is_some();
@@ -126,8 +134,14 @@ impl ArchiveRepair<'_> {
                 && genesis.get_declarations().requires_certificate(*height)
         };
         for height in interval_heights.skip(1).filter(is_needed) {
-            match self.read_prefix(height)?.certificate {
+            let RecordPrefix { header, mut certificate, .. } = self.read_prefix(height)?;
+            if certificate.is_none() {
+                let files = &self.archive.files;
+                certificate = files.find_overlapping_certificate(search, &header, || self.is_stopping())?;
+            }
+            match certificate {
                 Some(certificate) => certificates.push((height, certificate)),
+                None if self.is_stopping() => return Ok(()),
                 None if self.context.has_schedule() => {
                     return Err(
                         format!("its record of height {height} lacks the scheduled certificate").into()

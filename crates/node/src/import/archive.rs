@@ -15,6 +15,7 @@ use cistern_ledger::{
 use cistern_store::{Store, StoreError};
 use rangemap::RangeSet;
 
+use super::certificate_search::CertificateSearch;
 use super::group::RecordGroup;
 use super::input::{BodyReader, InputScanner, RecordLocation};
 use super::lookahead::Lookahead;
@@ -160,6 +161,9 @@ pub struct ArchiveReader<'a> {
     spool: Spool,
     inputs: std::vec::IntoIter<ImportInput>,
     scanner: Option<InputScanner>,
+    certificate_search: CertificateSearch,
+    /// The heights of all records that were scanned. Some copy of each had its scheduled certificate.
+    scanned_heights: RangeSet<u64>,
     /// The bytes to skip in the next input.
     skipped_bytes: u64,
     /// Expects the header after `uncertified`.
@@ -203,6 +207,8 @@ impl<'a> ArchiveReader<'a> {
             genesis,
             store,
             spool,
+            certificate_search: CertificateSearch::new(inputs.iter().cloned()),
+            scanned_heights: RangeSet::new(),
             inputs: inputs.into_iter(),
             scanner: None,
             skipped_bytes: 0,
@@ -352,19 +358,12 @@ impl<'a> ArchiveReader<'a> {
             let Some(scanner) = self.scanner.as_mut().filter(|_| !group.is_complete) else { break Ok(()) };
             match scanner.scan_record(ledger, &mut self.spool) {
                 _ if self.stop_flag.is_set() => break Err(ImportError::Interrupted),
-                Ok(Some((prefix, location))) => {
+                Ok(Some((mut prefix, location))) => {
                     let height = prefix.header.height;
-                    // An earlier input may have had the certificate that this repeated record lacks.
-                    if let Err(cause) = check_schedule(ledger, &prefix)
-                        && !(self.accepted_heights.contains(&height)
-                            && self
-                                .store
-                                .get_interval_summary(get_interval(height))
-                                .get_held_heights()
-                                .contains(height))
-                    {
-                        break Err(location.describe_fault(height, cause));
+                    if let Err(error) = self.add_scheduled_certificate(&mut prefix, &location) {
+                        break Err(error);
                     }
+                    self.scanned_heights.extend(height.checked_add(1).map(|end_height| height..end_height));
                     self.has_uncertified_record |= prefix.certificate.is_none();
                     // Inputs may overlap.
                     if has_unscheduled_certificate(ledger, &prefix)
@@ -387,6 +386,34 @@ impl<'a> ArchiveReader<'a> {
             catch_damage(self.store.scrub_headers(first.header.height..end_height))?;
         }
         Ok((group, scan_result))
+    }
+
+    /// If `prefix` lacks its scheduled certificate and no earlier input had it, takes it from a later file.
+    fn add_scheduled_certificate(
+        &mut self,
+        prefix: &mut RecordPrefix,
+        location: &RecordLocation,
+    ) -> Result<(), ImportError> {
+        let (ledger, height) = (&*self.genesis.ledger, prefix.header.height);
+        let Err(cause) = check_schedule(ledger, prefix) else { return Ok(()) };
+        // A resumed reader has accepted blocks that it has not scanned.
+        if self.scanned_heights.contains(&height)
+            || self.accepted_heights.contains(&height)
+                && self.store.get_interval_summary(get_interval(height)).get_held_heights().contains(height)
+        {
+            return Ok(());
+        }
+        let first_index = self.certificate_search.get_input_count() - self.inputs.len();
+        while let Some((_, cursor)) = self.certificate_search.find_cursor(first_index, height) {
+            if self.stop_flag.is_set() {
+                return Err(ImportError::Interrupted);
+            }
+            prefix.certificate = cursor.scan_records(ledger, &prefix.header);
+            if prefix.certificate.is_some() {
+                return Ok(());
+            }
+        }
+        Err(location.describe_fault(height, cause))
     }
 
     fn add_or_defer_group(&mut self, mut group: RecordGroup) -> Result<(), ImportError> {

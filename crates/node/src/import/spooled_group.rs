@@ -45,9 +45,13 @@ impl SpooledGroups {
         bytes.extend((group.records.len() as u32).to_le_bytes());
         for (prefix, location) in &group.records {
             let previous = self.last_location.replace(location.clone());
-            let is_adjacent = previous.is_some_and(|previous| previous.is_followed_by(location));
-            bytes.push(is_adjacent.into());
+            let flag_index = bytes.len();
+            bytes.push(0);
             ledger.write_record_prefix(&prefix.header, prefix.certificate.as_ref(), bytes);
+            // A prefix with the certificate of another input does not give the length of its record.
+            let is_adjacent = bytes.len() - flag_index - 1 == prefix.byte_count
+                && previous.is_some_and(|previous| previous.is_followed_by(location));
+            bytes[flag_index] = is_adjacent.into();
             locations.extend((!is_adjacent).then(|| location.clone()));
         }
         if bytes.len() >= CHUNK_BYTES {

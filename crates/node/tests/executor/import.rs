@@ -10,12 +10,12 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use cistern_code::BufferPool;
-use cistern_ledger::{ChainParameters, rotating};
+use cistern_ledger::{BlockPin, ChainParameters, rotating};
 use cistern_node::internal::{
     ArchiveReader, ImportConfig, ImportError, ImportInput, ImportSummary, RecordFault, Spool, StopFlag,
     import_blocks, import_blocks_until, load_stored_state,
 };
-use cistern_store::Store;
+use cistern_store::{Store, StoreOptions};
 use rangemap::RangeSet;
 use rustix::fs::{CWD, Mode, mkfifoat};
 use tempfile::TempDir;
@@ -631,11 +631,39 @@ fn repeated_record_needs_no_certificate_that_an_earlier_input_had() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: derived_schedule_refuses_overlap")]
 fn record_needs_no_certificate_that_a_later_input_has() {
     let importer = Importer::new();
     let mut stripped_chain = Chain::new();
     stripped_chain.records[49].certificate = None;
     let streams = [stripped_chain.encode_stream(0..50), importer.chain.encode_stream(40..100)];
-    importer.import_streams(&streams).expect("known issue: derived_schedule_refuses_overlap");
+    assert_eq!(importer.import_streams(&streams).unwrap().next_height, 100);
+    assert_eq!(importer.open_store().read_certificates(49..50).unwrap().len(), 1);
+}
+
+#[test]
+fn certificates_of_a_stripped_input_come_from_any_later_files() {
+    let (importer, mut stripped_chain) = (Importer::new(), Chain::new());
+    stripped_chain.records.iter_mut().skip(9).step_by(10).for_each(|record| record.certificate = None);
+    let streams = [
+        stripped_chain.encode_stream(0..600),
+        stripped_chain.encode_stream(300..600),
+        importer.chain.encode_stream(0..400),
+        importer.chain.encode_stream(410..600),
+    ];
+    let message = importer.import_streams(&streams).unwrap_err().to_string();
+    assert!(message.contains("(height 409) is invalid"), "{message}");
+    let streams = [&streams[..], &[importer.chain.encode_stream(100..410)]].concat();
+    // Below a pin, the records are spooled before any is accepted.
+    for pin_height in [None, Some(599)] {
+        let importer = Importer::new();
+        if let Some(height) = pin_height {
+            let pin = BlockPin { height, id: importer.chain.records[height as usize].header.id };
+            let options = StoreOptions { slice_id: Some(SLICE), ..Default::default() };
+            let store = Store::open_with(&importer.data_directory, &importer.chain.genesis, options).unwrap();
+            store.set_pin(pin).unwrap();
+        }
+        let streams = [&streams[..], &[stripped_chain.encode_stream(0..100)]].concat();
+        assert_eq!(importer.import_streams(&streams).unwrap().next_height, 600, "{pin_height:?}");
+        assert_eq!(importer.open_store().read_certificates(0..600).unwrap().len(), 60 + 3);
+    }
 }

@@ -142,7 +142,6 @@ async fn damaged_certificates_are_restored_from_the_archive() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: archive_keeps_damaged_certificates")]
 async fn certificate_that_only_an_overlapping_file_has_is_restored() {
     let mut network = Network::new();
     // Each file lacks another certificate, whichever copy is indexed. A restart reads the files again from the last run.
@@ -166,7 +165,7 @@ async fn certificate_that_only_an_overlapping_file_has_is_restored() {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
     });
-    result.await.expect("known issue: archive_keeps_damaged_certificates");
+    result.await.expect("the certificates of heights 10 and 11 are not restored");
 }
 
 #[tokio::test]
