@@ -22,14 +22,24 @@ impl Decoder {
     ///
     /// A failed combination rejects no droplet. A wrong droplet is rejected once peeling reaches it.
     pub fn solve(&mut self, offers: &[Offer]) -> SolveResult {
+        self.solve_until(offers, &|| false)
+    }
+
+    /// Like [`solve`](Self::solve), but starts no further batch of combinations once `is_cancelled` returns true.
+    pub fn solve_until(&mut self, offers: &[Offer], is_cancelled: &dyn Fn() -> bool) -> SolveResult {
         let mut result = SolveResult::default();
-        if self.failure.is_none() {
-            self.failure = self.run_search(offers, &mut result).err();
+        if self.failure.is_none() && !is_cancelled() {
+            self.failure = self.run_search(offers, is_cancelled, &mut result).err();
         }
         result
     }
 
-    fn run_search(&mut self, offers: &[Offer], result: &mut SolveResult) -> io::Result<()> {
+    fn run_search(
+        &mut self,
+        offers: &[Offer],
+        is_cancelled: &dyn Fn() -> bool,
+        result: &mut SolveResult,
+    ) -> io::Result<()> {
         let candidates = self.list_candidates(offers);
         if !offers.is_empty() {
             self.search.record_withholding(self.find_withholding_sources(&candidates));
@@ -38,7 +48,10 @@ impl Decoder {
         result.needed = self.search.plan_fetch(&round);
         // Each liar that peeling rejects leaves a gap in the plan. Continuing with the retained droplets lets
         // one later fetch fill the gaps of many.
-        while result.needed.is_empty() && self.run_round(&mut round, result)? && !self.is_complete() {
+        while result.needed.is_empty()
+            && self.run_round(&mut round, is_cancelled, result)?
+            && !self.is_complete()
+        {
             let work = round.work;
             round = self.search.start_round(self.list_candidates(offers), offers, self.symbols.len());
             round.work = work;
@@ -47,9 +60,17 @@ impl Decoder {
     }
 
     /// Tests combinations until some verify, and returns whether any did.
-    fn run_round(&mut self, round: &mut Round, result: &mut SolveResult) -> io::Result<bool> {
+    fn run_round(
+        &mut self,
+        round: &mut Round,
+        is_cancelled: &dyn Fn() -> bool,
+        result: &mut SolveResult,
+    ) -> io::Result<bool> {
         let event_count = result.events.len();
         while result.events.len() == event_count {
+            if is_cancelled() {
+                return Ok(false);
+            }
             match self.search.choose_step(round) {
                 Step::Exhausted => return Ok(false),
                 Step::Fetch(needed) => {

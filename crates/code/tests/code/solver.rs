@@ -1,3 +1,5 @@
+use std::cell::Cell;
+
 use crate::adversary::{Attack, Errors, Rebuild, SYMBOL_COUNT, Selection};
 use crate::fixture::TestEpoch;
 use cistern_code::{BufferPool, Decoder, DropletId, Offer, SolveResult};
@@ -201,4 +203,19 @@ fn offers_that_never_arrive_exhaust_the_solver_until_they_do() {
             decoder.add_droplet(droplet, source, epoch.compute_droplet(droplet).into());
         }
     }
+}
+
+#[test]
+fn cancelled_search_starts_no_further_batch() {
+    let epoch = TestEpoch::from_lengths(40, &[90_000]);
+    let mut decoder =
+        Decoder::new(epoch.layout.get_graph().clone(), epoch.layout.clone(), &BufferPool::new());
+    // Only dense droplets, so nothing peels.
+    for droplet in (0..30).flat_map(|slice| [10, 11].map(|slot| DropletId { slice, slot })) {
+        decoder.add_droplet(droplet, droplet.slice.into(), epoch.compute_droplet(droplet).into());
+    }
+    let check_count = Cell::new(0);
+    let is_cancelled = || check_count.replace(check_count.get() + 1) > 0;
+    assert_eq!(decoder.solve_until(&[], &is_cancelled), SolveResult::default());
+    assert!(!decoder.solve(&[]).events.is_empty());
 }

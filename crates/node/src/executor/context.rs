@@ -80,6 +80,8 @@ pub(super) struct Context {
     pub(super) read_buffer: ReadBuffer,
     /// Whether a ledger has submitted blocks, of which this node may have the only copy.
     pub(super) has_submissions: AtomicBool,
+    /// Set by the shutdown. It cancels the solver, which runs for seconds and stores nothing.
+    pub(super) is_stopping: AtomicBool,
     /// Starts a step of the scrub of the output file.
     pub(super) output_scrub: Mutex<Option<Box<RepeatedTask>>>,
     pub(super) pool: BufferPool,
@@ -132,6 +134,7 @@ impl Context {
             pieces: PieceCache::default(),
             read_buffer: ReadBuffer::default(),
             has_submissions: AtomicBool::default(),
+            is_stopping: AtomicBool::default(),
             output_scrub: Mutex::default(),
             pool,
             options,

@@ -4,6 +4,7 @@ use std::io;
 use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread::available_parallelism;
 
 use bytes::{BufMut, Bytes};
@@ -176,8 +177,8 @@ impl EpochDecoder {
     }
 
     /// Fails unless the scratch file has room for the droplets that the solver asks for.
-    pub(super) fn solve(&mut self, offers: &[Offer]) -> Result<SolveResult, HostError> {
-        let result = self.decoder.solve(offers);
+    pub(super) fn solve(&mut self, context: &Context, offers: &[Offer]) -> Result<SolveResult, HostError> {
+        let result = self.decoder.solve_until(offers, &|| context.is_stopping.load(Ordering::Relaxed));
         self.check_scratch()?;
         let symbol_count = usize::from(self.layout.get_symbol_count());
         let droplet_count = self.decoder.get_retained_count() + result.needed.len();

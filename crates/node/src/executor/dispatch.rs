@@ -97,7 +97,7 @@ impl Executor {
                 Outcome::RawSymbolsAdded { epoch, events }
             }),
             Job::Solve { epoch, offers } => self.spawn_decoder_job(epoch, move |context, decoders| {
-                let result = decoders.get_mut(&epoch).map(|decoder| decoder.solve(&offers));
+                let result = decoders.get_mut(&epoch).map(|decoder| decoder.solve(context, &offers));
                 let result = result.unwrap_or_else(|| Ok(SolveResult::default()));
                 Outcome::Solved { epoch, result: context.finish_job(result) }
             }),

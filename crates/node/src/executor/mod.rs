@@ -54,6 +54,7 @@ mod submit;
 
 use std::io::{Read, Seek};
 use std::path::PathBuf;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 
 use cistern_code::BufferPool;
@@ -277,6 +278,7 @@ impl Executor {
     /// Finishes the queued writes, syncs the store and the output file, and ends the threads. Later jobs are
     /// dropped. A thread that writes to a pipe which nobody reads is left behind.
     pub fn shutdown(&self) {
+        self.context.is_stopping.store(true, Ordering::Relaxed);
         self.maintenance_stop.lock().take();
         let streams = std::mem::take(&mut *self.streams.lock());
         streams.values().for_each(|stream| stream.close());

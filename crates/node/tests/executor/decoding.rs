@@ -208,6 +208,29 @@ fn slice_is_encoded_again_after_a_full_disk_and_after_a_redraw() {
 }
 
 #[test]
+fn shutdown_cancels_the_queued_runs_of_the_solver() {
+    const JOB_COUNT: usize = 100;
+    let mut harness = Harness::with_headers(&Chain::new());
+    harness.run_job(Job::OpenDecoder { epoch: 0, slice: None });
+    // Each job has new sources, so that each run plans the whole epoch.
+    let create_job = |index: usize| {
+        let source = index as u64;
+        let droplets = (0..100).flat_map(DropletId::list_slice);
+        Job::Solve {
+            epoch: 0,
+            offers: droplets.map(|droplet| Offer { droplet, source, suspicion: 0 }).collect(),
+        }
+    };
+    Vec::from_iter((0..JOB_COUNT).map(create_job)).into_iter().for_each(|job| harness.executor.run_job(job));
+    harness.executor.shutdown();
+    let last_outcome = (0..JOB_COUNT).map(|_| harness.wait_for_outcome()).last();
+    let Some(Outcome::Solved { result: Ok(result), .. }) = last_outcome else {
+        panic!("unexpected {last_outcome:?}")
+    };
+    assert_eq!(result.needed.len(), 0);
+}
+
+#[test]
 fn solver_needs_a_scratch_file_only_for_droplets_beyond_its_memory() {
     let mut harness = Harness::with_headers(&Chain::new());
     harness.run_job(Job::OpenDecoder { epoch: 0, slice: None });
