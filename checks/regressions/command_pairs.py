@@ -496,6 +496,10 @@ def check_verify_directory(combination: Combination) -> None:
     expected = (
         f"intact: {header_count} headers, {DATA_TAIL_COUNT} raw blocks, slices of {count} of {count} sealed epochs\n"
     )
+    if combination.is_above:
+        pin_height = history.pin_heights["above"]
+        expected += f"unlinked: no headers lead to the pinned block {pin_height}:{history.block_ids[pin_height]}, "
+        expected += "so these may be of an abandoned branch\n"
     assert_equal("the report", run_cistern(*node.build_command("verify")[1:]).decode(), expected)
 
 
