@@ -25,6 +25,7 @@ import shutil
 import struct
 import subprocess
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
@@ -91,7 +92,9 @@ def run_cistern(
     log = result.stderr.decode(errors="replace")
     if result.returncode != exit_code or message not in log:
         last_line = log.strip().rpartition("\n")[2]
-        raise WrongResultError(f"`{name}` exited {result.returncode}, {last_line!r}; expected {exit_code}, {message!r}")
+        raise WrongResultError(
+            f"exit code {result.returncode}, {last_line!r}; expected {exit_code}, {message!r}: `{name}`"
+        )
     return result.stdout
 
 
@@ -289,6 +292,9 @@ def start_network(history: History, name: str) -> Network:
         signer.stop_process()
         signer.seed_addresses = [volunteers[0].listen_address]
         signer.start_process(*signer_options).require_status(STEP_TIMEOUT_S, ready=True)
+    else:
+        # A ready node may lack certificates for some seconds, and `verify --archive` needs them on most nodes.
+        require_nodes(volunteers, STEP_TIMEOUT_S, raw_certificate_count=signer.get_status()["raw_certificate_count"])
     return Network([signer, *volunteers], min_saved_slices)
 
 
@@ -638,8 +644,8 @@ EXPECTED_FAILURES: dict[str, str] = {}
 SLOW_PATTERNS = ("*/coded-*",)
 
 
-def run_combination(name: str, case: Case, combination: Combination) -> str:
-    """Prints the result, and returns `passed`, `expected` or `failed`."""
+def run_combination(name: str, case: Case, combination: Combination) -> tuple[str, str]:
+    """Prints the result. Returns `passed`, `expected` or `failed`, and the error."""
     start_time, result, detail = time.monotonic(), "passed", ""
     bug = next((bug for pattern, bug in EXPECTED_FAILURES.items() if fnmatch.fnmatch(name, pattern)), None)
     try:
@@ -651,7 +657,7 @@ def run_combination(name: str, case: Case, combination: Combination) -> str:
     print(
         f"{name}: {'failed' if detail else 'passed'}{note} in {time.monotonic() - start_time:.1f} s{detail}", flush=True
     )
-    return result
+    return result, detail
 
 
 def is_selected(name: str) -> bool:
@@ -659,7 +665,7 @@ def is_selected(name: str) -> bool:
     return (IS_SLOW or is_quick) and NAME_FILTER.search(name) is not None
 
 
-def run_ledger(ledger: str) -> Iterator[tuple[str, str]]:
+def run_ledger(ledger: str) -> Iterator[tuple[str, tuple[str, str]]]:
     """Yields the name and the result of each selected combination."""
     history = None
     for network_name in ("none", *PEER_NETWORKS):
@@ -691,9 +697,11 @@ def check_command_pairs() -> Verdict:
     with ThreadPoolExecutor(1 if IS_SLOW else len(LEDGERS)) as executor:
         results = dict(itertools.chain.from_iterable(executor.map(lambda name: list(run_ledger(name)), LEDGERS)))
     require_condition(results, f"no combination matches CISTERN_PAIRS_FILTER={NAME_FILTER.pattern!r}")
-    failed_names = [name for name, result in results.items() if result == "failed"]
-    passed_count, expected_count = (list(results.values()).count(result) for result in ("passed", "expected"))
-    return Verdict(not failed_names, f"{passed_count} passed, {expected_count} failed as expected, {failed_names=}")
+    errors = [name + detail for name, (result, detail) in results.items() if result == "failed"]
+    counts = Counter(result for result, _ in results.values())
+    return Verdict(
+        not errors, "; ".join([f"{counts['passed']} passed, {counts['expected']} failed as expected", *errors])
+    )
 
 
 if __name__ == "__main__":
