@@ -1,10 +1,11 @@
 //! The commands in the task pages of `docs/`.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::process::Command;
 use std::{env, fs};
 
-use crate::support::{Workspace, create_command, run_expecting};
+use crate::support::{RunningNode, Workspace, create_command, run_expecting};
 
 const BLOCK_COUNT: u64 = 100;
 const TASK_PAGES: [&str; 10] = [
@@ -40,6 +41,25 @@ fn every_documented_command_has_valid_arguments() {
         // The arguments before `--help` are parsed, and nothing runs.
         run_expecting(&mut create_command(&format!("{arguments} --help")), 0, "");
     }
+}
+
+#[test]
+fn documented_metrics_are_those_that_a_node_serves() {
+    let manual = read_manual("http-api.md");
+    let section = manual.split("\n## ").find(|section| section.starts_with("Metrics")).unwrap();
+    let names = section.split_once("\n- ").unwrap().1.split('`').skip(1).step_by(2);
+    let expected = BTreeSet::from_iter(names.filter(|&name| name != "version").map(str::to_owned));
+    let workspace = Workspace::new(0);
+    let node = RunningNode::start(workspace.create_node_command("node --data-dir data"));
+    let metrics = String::from_utf8(node.get_bytes("/metrics")).unwrap();
+    let actual = metrics.lines().filter_map(|line| {
+        Some(match line.strip_prefix("# TYPE cistern_")?.split_once(' ')? {
+            (name, "counter") => format!("{name}_total"),
+            (name, "info") => format!("{name}_info"),
+            (name, _) => name.to_owned(),
+        })
+    });
+    assert_eq!(BTreeSet::from_iter(actual), expected);
 }
 
 #[test]

@@ -49,6 +49,7 @@ fn create_registry(node: &NodeStatus, offset: HeightOffset) -> Registry {
     let gauges = [
         ("ready", "1 if the node is provably within 20 blocks of the tip", Some(status.ready.into())),
         ("header_height", "The newest certified header", status.header_height),
+        ("anchor_height", "The lowest known block above a gap in the headers", status.anchor_height),
         ("delivered_height", "The last block of the delivered prefix", status.delivered_height),
         ("held_height", "The last block of the prefix held raw or as the node's slice", status.held_height),
         ("saved_height", "The last block of the prefix that the network has saved", status.saved_height),
