@@ -12,7 +12,7 @@ On `scenarios/local.toml`, with release binaries of c48d0c06:
   exit 0, and audits say "at risk" with 170 live slices. The threshold of `verify` is exact if the stalling holders count: 202 holders
   pass and 199 fail. With 100 paused, `verify --network` exits 3. A first guess, that `verify` counted paused nodes, was wrong. This is [fixed](bugs/verify_counts_stalling_holders.md).
 - **A failed `verify` understates its count.** It printed "156 passed a challenge" for 199 holders, of which two more gave "safe" in 3 s.
-  The cause was not investigated.
+  That was [the count of its audit](bugs/verify_understates_holders.md).
 - **A `storage` node with an id that nobody holds** rebuilt epochs 0 and 1, reported ready, and had not fetched epoch 2, the newest, after
   6 minutes. Its plan read "1.9 h left at 57 B/s". It may wait for another holder; the cause was not investigated.
 - **A `get` without a node misses the target of 4 times its bytes**; [reading.md](../docs/reading.md#from-a-running-node) has the ratios.

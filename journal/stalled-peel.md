@@ -92,6 +92,7 @@ This is evidence, not a proof: decoding a linear code with chosen errors is hard
 tailor its errors to the solver's next combination, and the search's order is predictable from public data (only the
 fingerprint keys are not). A better adversary can cause delay and an "unavailable" report, never a wrong symbol or a
 wrong ban. Retained droplets are not bounded by the decoder: they reached about 600 in the failing searches.
+The expected failure `liars_within_the_loss_bound_do_not_exhaust_the_search` has an adversary that exhausts the first searches.
 
 ## On running processes
 

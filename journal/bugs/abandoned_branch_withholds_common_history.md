@@ -11,7 +11,8 @@
 - **Cost:** up to one header request for each halving of the chain's length, per connection. False data of such a peer earns no ban, since
   requests from before the verdict get it too, so the 33rd false response ends all requests, or the third of a peer that had supplied nothing.
 - **Left:** the common blocks of the epoch that contains the fork, if the old nodes have pruned it.
-  The operator posts those from a stream of an old node.
+  The operator posts those from a stream of an old node. Their droplets follow the abandoned epoch's graph and verify only against its headers, which
+  the new directory refuses. The expected failure is `new_directory_gets_the_pruned_blocks_below_a_fork_from_the_abandoned_branch`.
 - **Tests:** `new_directory_gets_common_history_and_its_certificates_from_the_abandoned_branch`,
   `peer_of_a_cleared_branch_offers_only_the_epochs_below_the_fork`, `headers_of_an_abandoned_branch_lower_the_anchor_below_the_fork`,
   `checks/regressions/abandoned_branch_withholds_common_history.py`.

@@ -39,3 +39,4 @@ beside forged ones.
 - **Tests:** `copies_under_manifest_keys_release_an_encoded_slice_only_after_a_proof`, `copies_under_manifest_keys_release_no_copied_slice`,
   `true_copies_release_a_copied_slice_after_a_proof`, `failed_proofs_make_a_leaving_node_store_only_one_epoch_raw` and
   `holders_that_declare_copies_or_no_shards_do_not_end_the_audit_of_a_drain`; `checks/regressions/drains_end_among_copies.py`.
+  The download is the expected failure `drain_among_true_copies_rebuilds_no_epoch`.

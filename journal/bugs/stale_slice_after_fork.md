@@ -89,3 +89,5 @@ break that argument failed:
 
 The bytes reach no output and count toward no deletion: a peer checks each symbol and certificate against the headers, and each sample against
 its raw epoch. The node is one of the 40% that may lie, for one epoch. A manifest or the raw epoch replaces the slice.
+
+The expected failure is `stale_slice_whose_plain_symbol_is_on_both_branches_is_not_served`.

@@ -13,7 +13,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rustix::process::Signal;
 
-use crate::support::{RunningNode, TestChain, Workspace, run_expecting};
+use crate::support::{RunningNode, TestChain, Workspace, run_expecting, wait_until};
 
 /// Enough slices for a rebuild, which needs about 90.
 const HOLDER_COUNT: u32 = 130;
@@ -100,6 +100,35 @@ fn imported_chain_is_rebuilt_and_is_unavailable_while_too_few_holders_are_up() {
     for name in ["waiting", "resumed", "new"] {
         workspace.chain.assert_stream(&workspace.read_file(&format!("{name}.blocks")), 0..block_count);
     }
+}
+
+#[test]
+#[ignore = "starts 130 processes"]
+#[should_panic(expected = "known issue: abandoned_branch_withholds_common_history")]
+fn new_directory_gets_the_pruned_blocks_below_a_fork_from_the_abandoned_branch() {
+    const FORK_HEIGHT: u64 = 200;
+    const BLOCK_COUNT: u64 = 270;
+    let workspace = Workspace::new(BLOCK_COUNT);
+    let old_workspace = Workspace::from_chain(workspace.chain.create_fork(FORK_HEIGHT));
+    [&workspace, &old_workspace].iter().for_each(|workspace| workspace.write_pinned_genesis(FORK_HEIGHT));
+    old_workspace.write_file("genesis.toml", old_workspace.read_file("pinned.toml"));
+    import_slices(&old_workspace, BLOCK_COUNT, HOLDER_COUNT);
+    let holders = start_holders(&old_workspace, 0..HOLDER_COUNT, None);
+    let arguments = format!("node --genesis pinned.toml --data-dir new --peer {}", holders[0].listen_address);
+    let node = RunningNode::start(workspace.create_node_command(&arguments));
+    let records = workspace.chain.encode_records(FORK_HEIGHT..BLOCK_COUNT);
+    wait_until(|| (node.post_blocks(records.clone()).0 == 200).then_some(()));
+    // The epoch below that of the fork is rebuilt.
+    node.wait_for_status(|status| status["held_height"].as_u64() >= Some(TestChain::EPOCH_BLOCK_COUNT - 1));
+    let status = node.wait_for_status(|status| {
+        status["held_height"] == BLOCK_COUNT - 1
+            || status["unavailable_height"] == TestChain::EPOCH_BLOCK_COUNT
+    });
+    assert_eq!(
+        status["held_height"],
+        BLOCK_COUNT - 1,
+        "known issue: abandoned_branch_withholds_common_history"
+    );
 }
 
 #[test]

@@ -177,6 +177,17 @@ fn exhausted_search_beside_copies_and_hidden_liars_resumes() {
     assert_eq!(rebuild.rejected, rebuild.corrupt_sources);
 }
 
+/// A node reports the epoch unavailable if its search stays exhausted for the timeout.
+#[test]
+#[should_panic(expected = "known issue: stalled_peel")]
+fn liars_within_the_loss_bound_do_not_exhaust_the_search() {
+    let (selection, errors) = (Selection::StoppingSet(20_000), Errors::LowRank(16));
+    let attack = Attack { liar_count: 72, hidden_liar_count: 8, selection, errors, ..HONEST_NETWORK };
+    let mut rebuild = Rebuild::new(attack, 7);
+    rebuild.replace_liars_by_copies(60, 1);
+    assert!(rebuild.run_with(Rebuild::solve_with_decoder), "known issue: stalled_peel");
+}
+
 #[test]
 fn too_few_slices_exhaust_the_solver_and_blame_nobody() {
     let mut rebuild = Rebuild::new(Attack { honest_count: 70, ..HONEST_NETWORK }, 0);

@@ -63,6 +63,8 @@ pub(super) struct Tracker<'a> {
     /// The stalls since the last proof.
     stall_count: u32,
     shortfall: Option<Shortfall>,
+    /// That of the previous method.
+    previous_shortfall: Option<Shortfall>,
 }
 
 impl<'a> Tracker<'a> {
@@ -113,6 +115,7 @@ impl<'a> Tracker<'a> {
             stall_timeout: config.stall_timeout,
             stall_count: 0,
             shortfall: None,
+            previous_shortfall: None,
         }
     }
 
@@ -156,7 +159,7 @@ impl<'a> Tracker<'a> {
 
     /// Forgets the stalls, before another method takes the remaining epochs.
     pub(super) fn clear_stalls(&mut self) {
-        (self.stall_count, self.shortfall) = (0, None);
+        (self.stall_count, self.previous_shortfall) = (0, self.shortfall.take());
     }
 
     pub(super) fn record_saved(&mut self, epoch: u64) {
@@ -181,9 +184,14 @@ impl<'a> Tracker<'a> {
         self.record_saved(epoch);
     }
 
+    /// An audit can confirm fewer slices than the challenge before it, whose shortfall then stays.
     pub(super) fn record_shortfall(&mut self, shortfall: Shortfall) {
         self.stall_count += 1;
-        self.shortfall.get_or_insert(shortfall);
+        let previous_shortfall = self.previous_shortfall.take_if(|previous| {
+            previous.epoch == shortfall.epoch
+                && previous.progress.confirmed_slice_count > shortfall.progress.confirmed_slice_count
+        });
+        self.shortfall.get_or_insert(previous_shortfall.unwrap_or(shortfall));
     }
 
     fn write_record(&self, record: &CheckRecord) -> Result<(), CheckError> {
@@ -214,5 +222,45 @@ impl<'a> Tracker<'a> {
             saved_epochs,
             shortfall: self.shortfall,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cistern_ledger::{BlockId, ChainParameters, reference};
+    use cistern_protocol::ChallengeProgress;
+
+    use super::*;
+    use crate::config::NodeConfig;
+
+    fn create_shortfall(index: u64, confirmed_slice_count: u32) -> Shortfall {
+        Shortfall {
+            epoch: EpochSummary {
+                index,
+                first_height: 0,
+                last_height: 0,
+                last_block_id: BlockId([0; 32]),
+                body_bytes: 1,
+            },
+            progress: ChallengeProgress { confirmed_slice_count, ..ChallengeProgress::default() },
+            seed_error: None,
+        }
+    }
+
+    #[test]
+    fn report_has_the_higher_count_of_the_challenge_and_the_audit_of_one_epoch() {
+        let builder = reference::ChainBuilder::new(&ChainParameters::default()).unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let node = NodeConfig::new(builder.get_genesis().clone(), directory.path());
+        let config = CheckConfig { node, epochs: 0..2, stall_timeout: Duration::ZERO };
+        for (audited_epoch, audited_count, expected_count) in [(0, 139, 157), (0, 160, 160), (1, 139, 139)] {
+            let mut report_progress = drop;
+            let mut tracker = Tracker::load(&config, false, &mut report_progress);
+            tracker.record_shortfall(create_shortfall(0, 157));
+            tracker.clear_stalls();
+            tracker.record_shortfall(create_shortfall(audited_epoch, audited_count));
+            let Shortfall { epoch, progress, .. } = tracker.finish().unwrap().shortfall.unwrap();
+            assert_eq!((epoch.index, progress.confirmed_slice_count), (audited_epoch, expected_count));
+        }
     }
 }

@@ -229,6 +229,20 @@ fn first_use_of_a_slice_that_the_headers_refute_removes_it_and_keeps_the_manifes
 }
 
 #[test]
+#[should_panic(expected = "known issue: stale_slice_after_fork")]
+fn stale_slice_whose_plain_symbol_is_on_both_branches_is_not_served() {
+    let [chain, fork] = create_branches(true);
+    let store = fork.open_store(&create_stale_slice(&chain, &fork));
+    for (slot, expected) in (0..).zip(fork.encode_slice(1)) {
+        let result = store.read_droplet(1, DropletId { slice: SLICE_ID, slot }, &BufferPool::new());
+        assert!(
+            result.ok().flatten().is_none_or(|droplet| droplet[..] == expected[..]),
+            "known issue: stale_slice_after_fork"
+        );
+    }
+}
+
+#[test]
 fn old_slice_beyond_lost_headers_is_kept_and_served_only_once_they_return() {
     let chain = Chain::new(20, 10);
     let file_system = create_old_slices(&chain);

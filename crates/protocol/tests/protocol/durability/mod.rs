@@ -5,6 +5,7 @@ mod connection_limit;
 mod consumers;
 mod copied_shards;
 mod copied_slices;
+mod costs;
 mod deliveries;
 mod drain;
 mod drain_custody;
