@@ -49,6 +49,8 @@ pub(crate) struct ReadCache {
     /// The free space that the cache leaves to the store.
     reserved_bytes: u64,
     index: Mutex<Index>,
+    /// Held by [`Self::write_record`]. A read would take its unfinished file for a damaged one.
+    write_lock: Mutex<()>,
 }
 
 impl ReadCache {
@@ -62,6 +64,7 @@ impl ReadCache {
                 .min(config.memory_limit_bytes / STREAMED_BODY_MEMORY_DIVISOR),
             reserved_bytes: config.genesis.coding.epoch_bytes.saturating_mul(2 * RESERVED_EPOCH_COUNT),
             index: Mutex::new(Index { files: LruCache::unbounded(), byte_count: 0 }),
+            write_lock: Mutex::default(),
         };
         let mut files = list_files(&cache.directory);
         files.sort_unstable();
@@ -80,6 +83,7 @@ impl ReadCache {
     /// Returns the record of the block `id`, if its file is intact and `is_usable` accepts it. It blocks on the disk.
     pub(crate) fn read_record(&self, id: BlockId, is_usable: impl FnOnce(&[u8]) -> bool) -> Option<Bytes> {
         self.index.lock().files.get(&id)?;
+        drop(self.write_lock.lock());
         let path = self.get_path(id);
         let record = fs::read(&path).ok().and_then(|mut bytes| {
             let checksum = bytes.split_off(bytes.len().checked_sub(blake3::OUT_LEN)?);
@@ -95,6 +99,7 @@ impl ReadCache {
 
     /// Adds the verified record of the block `id`, unless the disk is short of space. It blocks on the disk.
     pub(crate) fn write_record(self: &Arc<Self>, id: BlockId, pieces: &[Bytes]) {
+        let _guard = self.write_lock.lock();
         let writer = self.create_writer(id, pieces.iter().map(Bytes::len).sum::<usize>() as u64);
         pieces.iter().fold(writer, |writer, piece| writer?.write_piece(piece));
     }
@@ -278,6 +283,7 @@ mod tests {
                 max_streamed_body_bytes: MAX_STREAMED_BODY_BYTES,
                 reserved_bytes: 0,
                 index: Mutex::new(Index { files: LruCache::unbounded(), byte_count: 0 }),
+                write_lock: Mutex::default(),
             });
             let mut writer = StreamWriter::new(cache.clone(), ledger.clone());
             stream.chunks(piece_bytes).for_each(|piece| writer.write_piece(piece));

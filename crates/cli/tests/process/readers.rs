@@ -1,6 +1,8 @@
 //! `cistern get` without a node, `--role`, `--cache-limit` and `--monthly-upload-limit`.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 
 use rustix::process::Signal;
 
@@ -325,4 +327,28 @@ fn cold_range_searches_for_its_blocks_only_once_with_a_cache() {
     assert!(start_time.elapsed().as_secs() < 20, "{:?}", start_time.elapsed());
     drop(source);
     workspace.chain.assert_stream(&reader.get_bytes("/v1/blocks?from=10&until=41"), 10..42);
+}
+
+#[test]
+fn concurrent_reads_of_one_block_download_it_once_with_a_cache() {
+    let workspace = Workspace::new(BLOCK_COUNT);
+    let source = start_source(&workspace, BLOCK_COUNT, "");
+    // The budget for fetched blocks admits 48 reads at a time.
+    let reader = start_reader(&workspace, &source, "--memory-limit 64MiB --cache-limit 10MiB");
+    let initial_bytes = get_byte_count(&reader, "downloaded_bytes");
+    source.send_signal(Signal::STOP);
+    let streams = Vec::from_iter((0..120).map(|_| {
+        let mut stream = TcpStream::connect(reader.api_address).unwrap();
+        write!(stream, "GET /v1/blocks/20 HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n").unwrap();
+        stream
+    }));
+    reader.get_status();
+    source.send_signal(Signal::CONT);
+    for mut stream in streams {
+        let mut response = Vec::new();
+        stream.read_to_end(&mut response).unwrap();
+        assert!(response.ends_with(&workspace.chain.encode_records(20..21)));
+    }
+    let byte_count = get_byte_count(&reader, "downloaded_bytes") - initial_bytes;
+    assert!(byte_count < 2 * BODY_BYTES, "{byte_count}");
 }

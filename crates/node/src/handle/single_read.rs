@@ -126,12 +126,14 @@ impl LoadedRecord {
             Some(cache) => Some((cache, node.read_header(height).await?.id)),
             None => None,
         };
-        if let Some((cache, id)) = cache.clone().filter(|(cache, id)| cache.contains(*id))
-            && let Some(record) = Self::load_cached(node.clone(), height, info, cache, id).await
-        {
+        if let Some(record) = Self::load_cached(node.clone(), height, info, cache.clone()).await {
             return Ok(record);
         }
         let reservation = limits.fetched_budget.reserve_bytes(info.byte_count).await;
+        // The reads that held the budget may have fetched this block.
+        if let Some(record) = Self::load_cached(node.clone(), height, info, cache.clone()).await {
+            return Ok(record);
+        }
         let record =
             Self::load_reserved(node.clone(), height, info, limits.fetched_budget.clone(), reservation)
                 .await?;
@@ -146,9 +148,9 @@ impl LoadedRecord {
         node: NodeHandle,
         height: u64,
         info: BodyInfo,
-        cache: Arc<ReadCache>,
-        id: BlockId,
+        cache: Option<(Arc<ReadCache>, BlockId)>,
     ) -> Option<Self> {
+        let (cache, id) = cache.filter(|(cache, id)| cache.contains(*id))?;
         let (budget, genesis) = (node.read_limits.stored_budget.clone(), node.genesis.clone());
         let reservation = budget.reserve_bytes(info.byte_count).await;
         // An earlier run may have had another schedule, or `--allow-missing-certificates`.
