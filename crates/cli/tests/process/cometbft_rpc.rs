@@ -9,6 +9,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::cometbft::{call_rpc, find_rpc_address, start_node};
+use crate::resources::prepend_shell_command;
 use crate::support::{RunningNode, Workspace};
 
 /// Returns a node with 10 blocks of 2 MB from height 1, whose transactions have many lengths.
@@ -38,10 +39,17 @@ fn create_batch(heights: Range<u64>) -> Value {
 
 /// Sends a batch, and reads nothing.
 fn send_batch(node: &RunningNode, heights: Range<u64>) -> TcpStream {
-    let (mut stream, body) =
-        (TcpStream::connect(find_rpc_address(node)).unwrap(), create_batch(heights).to_string());
-    write!(stream, "POST / HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}\r\n\r\n{body}", body.len())
-        .unwrap();
+    send_request(node, "", &create_batch(heights))
+}
+
+fn send_request(node: &RunningNode, headers: &str, body: &Value) -> TcpStream {
+    let (mut stream, body) = (TcpStream::connect(find_rpc_address(node)).unwrap(), body.to_string());
+    write!(
+        stream,
+        "POST / HTTP/1.1\r\nHost: localhost\r\n{headers}Content-Length: {}\r\n\r\n{body}",
+        body.len()
+    )
+    .unwrap();
     stream
 }
 
@@ -77,6 +85,48 @@ fn stored_block_is_returned_while_other_calls_wait_for_peers() {
     let _streams = Vec::from_iter((1..10).map(|height| send_batch(&reader, height..height + 1)));
     for _ in 0..10 {
         assert_eq!(call_rpc(&reader, "/block", None)["error"], Value::Null);
+    }
+}
+
+#[test]
+fn batch_of_commits_is_not_collected_in_memory() {
+    let workspace = Workspace::new(0);
+    let (mut builder, mut records) = (ChainBuilder::new(1, &[10; 150]), Vec::new());
+    (0..11).for_each(|index| _ = builder.append_block(index * 1000, Vec::new(), None));
+    workspace.write_file("comet.toml", builder.get_genesis_file().to_toml());
+    let mut converter = Converter::start(&builder, 1, 1).unwrap();
+    converter.write_records(&builder, 12, (usize::MAX, false), &mut records).unwrap();
+    let node = start_node(&workspace, "--data-dir data");
+    assert_eq!(node.post_blocks(records).0, 200);
+    let batch: Value =
+        (1..11).map(|height| json!({ "id": height, "method": "commit", "params": [height] })).collect();
+    let responses = call_rpc(&node, "/", Some(batch.clone()));
+    assert!(responses.as_array().unwrap().iter().all(|response| response["result"].is_object()));
+    // A response whose length precedes it was in memory as a whole.
+    let mut header = [0; 128];
+    send_request(&node, "", &batch).read_exact(&mut header).unwrap();
+    let header = String::from_utf8_lossy(&header);
+    assert!(header.contains("transfer-encoding: chunked"), "{header}");
+}
+
+#[test]
+fn calls_that_wait_for_their_turn_keep_their_connections() {
+    let workspace = Workspace::new(0);
+    drop(start_source(&workspace));
+    let arguments =
+        "node --genesis comet.toml --data-dir source --cometbft-rpc 127.0.0.1:0 --cometbft-rpc-limit 25";
+    // The node then has 42 connections, which are fewer than the 50 calls that may wait.
+    let node =
+        RunningNode::start(prepend_shell_command("ulimit -n 256", &workspace.create_node_command(arguments)));
+    let call = json!({ "id": 1, "method": "header", "params": [1] });
+    let streams = Vec::from_iter((0..120).map(|_| send_request(&node, "Connection: close\r\n", &call)));
+    for (index, mut stream) in streams.into_iter().enumerate() {
+        let mut response = String::new();
+        _ = stream.read_to_string(&mut response);
+        assert!(
+            response.contains(r#""result":"#) || response.contains("-32000"),
+            "call {index}: {response:?}"
+        );
     }
 }
 

@@ -11,7 +11,7 @@ use rustix::process::{Resource, Signal};
 use crate::support::{RunningNode, Workspace, run_expecting, wait_until};
 
 /// Runs the shell command `setup` in the process that then becomes `command`.
-fn prepend_shell_command(setup: &str, command: &Command) -> Command {
+pub(crate) fn prepend_shell_command(setup: &str, command: &Command) -> Command {
     let mut shell = Command::new("sh");
     shell.arg("-c").arg(format!("{setup} && exec \"$@\"")).arg("sh");
     shell.arg(command.get_program()).args(command.get_args());

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::BoxError;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use cistern_ledger::Header;
+use cistern_node::api::Connection;
 use cistern_node::{HeaderChain, NodeHandle};
 use prost::Message;
 use serde_json::{Value, json};
@@ -49,8 +50,22 @@ async fn run_blocking<T: Send + 'static>(
 }
 
 impl Methods {
-    pub(super) async fn call_method(&self, method: &str, parameters: &Parameters) -> Result<Reply, RpcError> {
+    pub(super) async fn call_method(
+        &self,
+        connection: &Connection,
+        method: &str,
+        parameters: &Parameters,
+    ) -> Result<Reply, RpcError> {
+        let _guard = connection.create_guard();
         self.limits.admit_call().await?;
+        // These may wait for peers or for a replay of all headers, and must leave connections for the others.
+        let _reader_guard = matches!(method, "block" | "commit" | "validators")
+            .then(|| {
+                connection
+                    .try_create_reader_guard()
+                    .ok_or(RpcError::Overloaded("the limit of concurrent calls is reached"))
+            })
+            .transpose()?;
         let result = match method {
             "block" => {
                 let header = self.read_header(self.select_height(parameters, 0)?).await?;

@@ -16,9 +16,10 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{BoxError, Router};
+use axum::{BoxError, Extension, Router};
 use bytes::Bytes;
 use cistern_node::NodeHandle;
+use cistern_node::api::Connection;
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
 use tokio::net::TcpListener;
@@ -155,16 +156,17 @@ async fn write_reply(
 
 async fn handle_uri_request(
     State(methods): State<Arc<Methods>>,
+    Extension(connection): Extension<Connection>,
     Path(method): Path<String>,
     Query(parameters): Query<Map<String, Value>>,
 ) -> Response {
-    match methods.call_method(&method, &Parameters::Named(parameters)).await {
+    match methods.call_method(&connection, &method, &Parameters::Named(parameters)).await {
         Ok(reply) => {
             let has_blocks = matches!(reply, Reply::Block(_));
             let write = async move |mut writer| {
                 write_reply(&methods, &json!(-1), reply, &mut writer).await.map(|()| writer)
             };
-            build_response((StatusCode::OK, ResponseWriter::create_body(has_blocks, write).await))
+            build_response((StatusCode::OK, ResponseWriter::create_body(connection, has_blocks, write).await))
         }
         Err(error) => build_response(encode_error(&methods, &json!(-1), error)),
     }
@@ -184,20 +186,26 @@ fn parse_calls(body: &[u8]) -> Result<(Vec<Call>, bool), String> {
     }
 }
 
-async fn handle_json_request(State(methods): State<Arc<Methods>>, body: Bytes) -> Response {
+async fn handle_json_request(
+    State(methods): State<Arc<Methods>>,
+    Extension(connection): Extension<Connection>,
+    body: Bytes,
+) -> Response {
     let (calls, is_batch) = match parse_calls(&body) {
         Ok(request) => request,
         Err(cause) => {
             return build_response(encode_error(&methods, &Value::Null, RpcError::Malformed(cause)));
         }
     };
-    let has_blocks = calls.iter().any(|call| call.method == "block");
+    // No budget counts a collected response, so it has at most one result.
+    let is_streamed = calls.len() > 1 || calls[0].method == "block";
+    let body_connection = connection.clone();
     let write = async move |mut writer: ResponseWriter| {
         let mut separator = if is_batch { "[" } else { "" };
         for Call { id, method, params } in calls {
             writer.send_full_piece().await?;
             writer.text += std::mem::replace(&mut separator, ",");
-            match methods.call_method(&method, &params).await {
+            match methods.call_method(&connection, &method, &params).await {
                 Ok(reply) => write_reply(&methods, &id, reply, &mut writer).await?,
                 Err(error) => writer.text += &encode_error(&methods, &id, error).1,
             }
@@ -205,5 +213,5 @@ async fn handle_json_request(State(methods): State<Arc<Methods>>, body: Bytes) -
         writer.text += if is_batch { "]" } else { "" };
         Ok(writer)
     };
-    build_response((StatusCode::OK, ResponseWriter::create_body(has_blocks, write).await))
+    build_response((StatusCode::OK, ResponseWriter::create_body(body_connection, is_streamed, write).await))
 }

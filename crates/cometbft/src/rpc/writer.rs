@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::BoxError;
 use axum::body::Body;
 use bytes::Bytes;
-use cistern_node::api::{run_with_client_timeout, spawn_body};
+use cistern_node::api::{Connection, run_with_client_timeout, spawn_body};
 use tokio::sync::mpsc;
 
 /// A multiple of 3, so that each piece of a transaction has its own base64.
@@ -16,21 +16,25 @@ const SEND_TIMEOUT: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub(super) struct ResponseWriter {
     /// `None` if the whole text is collected.
-    sender: Option<mpsc::Sender<Bytes>>,
+    client: Option<(mpsc::Sender<Bytes>, Connection)>,
     pub(super) text: String,
 }
 
 impl ResponseWriter {
-    /// Returns a body with the text that `write` leaves in its writer. It is sent meanwhile if `has_blocks`.
-    pub(super) async fn create_body<Write>(has_blocks: bool, write: impl FnOnce(Self) -> Write) -> Body
+    /// Returns a body with the text that `write` leaves in its writer. It is sent meanwhile if `is_streamed`.
+    pub(super) async fn create_body<Write>(
+        connection: Connection,
+        is_streamed: bool,
+        write: impl FnOnce(Self) -> Write,
+    ) -> Body
     where
         Write: Future<Output = Result<Self, BoxError>> + Send + 'static,
     {
-        if !has_blocks {
+        if !is_streamed {
             return write(Self::default()).await.expect("only a block or a sender can fail").text.into();
         }
         spawn_body(|sender| {
-            let result = write(Self { sender: Some(sender), text: String::new() });
+            let result = write(Self { client: Some((sender, connection)), text: String::new() });
             async { result.await?.send_text().await }
         })
     }
@@ -41,9 +45,10 @@ impl ResponseWriter {
     }
 
     async fn send_text(&mut self) -> Result<(), BoxError> {
-        let Some(sender) = &self.sender else { return Ok(()) };
+        let Some((sender, connection)) = &self.client else { return Ok(()) };
         let result =
             run_with_client_timeout(SEND_TIMEOUT, sender.send(std::mem::take(&mut self.text).into())).await;
+        connection.record_activity();
         Ok(result.ok_or_else(|| format!("the client has read nothing for {SEND_TIMEOUT:?}"))??)
     }
 }

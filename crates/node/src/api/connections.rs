@@ -48,7 +48,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The state of one connection, which each of its requests has as an extension.
 #[derive(Clone)]
-pub(super) struct Connection {
+pub struct Connection {
     activity: Arc<Mutex<Activity>>,
     clock: Arc<RunningClock>,
     /// The socket, which stays open until the body of its last response is dropped.
@@ -65,13 +65,14 @@ struct Activity {
 }
 
 /// Keeps a connection from being replaced.
-pub(super) struct ConnectionGuard {
+pub struct ConnectionGuard {
     connection: Connection,
     _reader_slot: Option<OwnedSemaphorePermit>,
 }
 
 impl Connection {
-    pub(super) fn record_activity(&self) {
+    /// Notes that the client has sent or taken bytes, which defers the replacement of the connection.
+    pub fn record_activity(&self) {
         self.activity.lock().last_active_at = self.clock.read_time();
     }
 
@@ -81,20 +82,25 @@ impl Connection {
     }
 
     /// For work whose duration does not depend on the client.
-    pub(super) fn create_guard(&self) -> ConnectionGuard {
+    pub fn create_guard(&self) -> ConnectionGuard {
         self.activity.lock().guard_count += 1;
         ConnectionGuard { connection: self.clone(), _reader_slot: None }
     }
 
-    /// For reading blocks, which can take any time.
-    pub(super) fn create_reader_guard(&self) -> Result<ConnectionGuard, ApiError> {
-        let slot = self.reader_slots.clone().try_acquire_owned().map_err(|_| {
-            let cause = "the limit on connections that read blocks is reached; try again later";
-            ApiError::new(StatusCode::SERVICE_UNAVAILABLE, cause)
-        })?;
+    /// For work that can take any time. Returns `None` if only the connections that are reserved for other work remain.
+    pub fn try_create_reader_guard(&self) -> Option<ConnectionGuard> {
+        let slot = self.reader_slots.clone().try_acquire_owned().ok()?;
         let mut guard = self.create_guard();
         guard._reader_slot = Some(slot);
-        Ok(guard)
+        Some(guard)
+    }
+
+    /// For reading blocks.
+    pub(super) fn create_reader_guard(&self) -> Result<ConnectionGuard, ApiError> {
+        self.try_create_reader_guard().ok_or_else(|| {
+            let cause = "the limit on connections that read blocks is reached; try again later";
+            ApiError::new(StatusCode::SERVICE_UNAVAILABLE, cause)
+        })
     }
 
     /// Returns how long the client has accepted none of the bytes that wait for it, if the kernel reports any.

@@ -32,6 +32,7 @@ use axum::{Extension, Router, middleware};
 use tokio::net::TcpListener;
 use tokio::sync::Mutex;
 
+pub use self::connections::{Connection, ConnectionGuard};
 use self::error::ApiError;
 use self::guard::AllowedHosts;
 pub use self::read::spawn_body;
@@ -45,6 +46,10 @@ pub const DEFAULT_MAX_REQUEST_BYTES: u64 = 256 << 20;
 
 /// The size of a connection's buffers, and so the bound on a request's line and headers.
 const BUFFER_BYTES: usize = 32 << 10;
+
+/// Another interface has the connections of an API with one part in this many of the memory limit. The API's own take much
+/// of the rest, and an unread response of CometBFT's RPC takes up to 330 KB with its socket.
+const ROUTER_MEMORY_DIVISOR: u64 = 4;
 
 /// The settings of the API.
 #[derive(Clone, Debug)]
@@ -106,9 +111,11 @@ fn add_guard(router: Router, listener: &TcpListener, config: ApiConfig) -> io::R
     Ok(router.layer(middleware::from_fn_with_state(Arc::new(allowed_hosts), guard::refuse_other_sites)))
 }
 
-/// Serves another interface to `node` until the future is dropped, with the API's limits on connections and on headers.
+/// Serves another interface to `node` until the future is dropped, with limits on connections and on headers.
+///
+/// At that limit, a new client replaces an inactive one, so a handler that waits needs a guard of its [`Connection`].
 pub async fn serve_router(listener: TcpListener, node: &NodeHandle, router: Router) -> Infallible {
-    connections::serve_connections(listener, router, node.memory_limit_bytes).await
+    connections::serve_connections(listener, router, node.memory_limit_bytes / ROUTER_MEMORY_DIVISOR).await
 }
 
 fn create_router(node: NodeHandle, max_request_bytes: u64) -> Router {
