@@ -38,7 +38,7 @@ the limit without its later exemptions for fast responses.
 
 ## On 500 machines
 
-**The bug is open.** In [one run of ab801bae](../stampede-time-2.md#the-run-of-ab801bae), which has the fix, 135 of 1,813 undialable holders lost readiness, for 80 s at the median and 255 s at most. No dialable one did.
+**That fix did not end it.** In [one run of ab801bae](../stampede-time-2.md#the-run-of-ab801bae), which has the fix, 135 of 1,813 undialable holders lost readiness, for 80 s at the median and 255 s at most. No dialable one did.
 Each reported a delivered block over 75 s old, and all had the newest header at 240 s, so they lacked bodies. At 260 s, 87 were not ready at once, and four still were not at the end.
 
 | Medians of undialable holders, 80 to 300 s | Lost readiness | Stayed ready | Lost it at 161e22b3 |
@@ -49,7 +49,36 @@ Each reported a delivered block over 75 s old, and all had the newest header at 
 | Idle share of the machine's cores | 33% | 32% | 40% |
 
 They receive too little from introduced holders, and the 24 dialed ones do not make up for it. By quartile of the number of introduced holders (under 9.4, 11, 12.6, and more), 85, 33, 11 and 6 lost readiness.
-So further introduced holders for a lagging follower, rejected above from the simulator's traces, is the next design to try.
+That suggested further introduced holders for a lagging follower, but the dialed ones had the capacity: see below.
 
 They are on 103 machines, none on the one holders' machine that was partly unreachable, and their own machines were no busier than others. But steal time was five times that of the earlier run, which may have slowed
-their sources. Whether the limit on responses itself lowers the sources' rate was not isolated; the idle share of the uplinks rose from 5 to 9% after the seal. No test on one machine shows the remaining loss.
+their sources. Whether the limit on responses itself lowers the sources' rate was not isolated; the idle share of the uplinks rose from 5 to 9% after the seal.
+
+## The cap on unsent pieces
+
+- **Found by:** a model, in the samples of those runs. Dialable holders of one uplink class sent nearly the same rate to followers, whatever these asked for, and far less than their tiers' share of at least half.
+  Undialable ones sent more to a seventh as many followers.
+- **Cause:** a server started no piece while its sockets refused two others. That cap predates the slots for pieces. On an uplink that history shares, each slot that a piece could not take went to history, so
+  new blocks had about two connections' share. Suppliers got eight ninths of that. A follower that lags supplies nothing, so it shared the rest with the stallers, and depended on its introduced holders.
+- **Why the simulator missed it:** its sockets take a piece of 64 KiB at once, as Linux does under the default memory limit. A connection of the testnet buffers 64 KiB, which a piece and its proof exceed.
+  On real sockets the cap thus applies to blocks of over 4 MiB, whose pieces are larger, and under a low memory limit.
+- **Fix:** while history is under way, pieces that take a slot neither wait for the cap nor count toward it. Clients whose last response took over 1 s, and twice as long as a typical one, keep their cap of two.
+- **Cost:** a dialable holder's uplink carries more new blocks and less history, and an undialable one's the reverse.
+- **Test:** `pieces_that_exceed_a_socket_buffer_keep_their_share_beside_history`. Followers got 5 to 26% of an uplink of 1 to 10 MB/s with pieces of 96 KiB, and now get about half.
+
+| KB/s from 120 to 200 s, medians | Uplink of 4 to 6 Mbit/s | 9 to 14 | 22 to 40 |
+| --- | --- | --- | --- |
+| A dialable holder sends, at ab801bae | 612 | 1,394 | 3,312 |
+| Of that to holders, with the p10 and p90 | 212 (175, 272) | 388 (300, 475) | 562 (438, 702) |
+| The same at 161e22b3 | 238 (178, 285) | 412 (336, 489) | 600 (450, 778) |
+| An undialable holder sends to holders, at ab801bae | 238 (150, 318) | 425 (288, 600) | 788 (286, 1,188) |
+
+At fbac5cc6, idle undialable uplinks made up for the cap. The capped rate was 5 to 10% lower at ab801bae than at 161e22b3; whether the steal time or the limit on the load lowered it is unknown.
+
+| One run each | With the cap | Fixed |
+| --- | --- | --- |
+| `experiments/shaped-relay-undialable.toml` on processes, side by side on four full cores: the undialable holders' lag after 110 s, median and most | 9.5, 12, and rising | 3.5, 4 |
+| The network of the third test above, with simulated sockets that buffer as the testnet's do: share of the dialable uplinks for holders; lag p99, most | 33%; 3, 4 | 42%; 2, 3 |
+
+**No cap for slow clients either** was tried. Their pieces then held the slots, and a fast follower waited 3.5 s in `slow_newcomers_and_a_fast_follower_are_all_served`.
+**A fixed threshold of 1 s** for slow clients left pieces of 256 KiB with 12 to 38%, since a full uplink makes every client that slow. The two rows above had that threshold.

@@ -9,7 +9,7 @@ use cistern_code::DropletId;
 use super::*;
 use crate::address::Subnet;
 use crate::wire::ids::PeerKey;
-use crate::wire::message::MAX_HEADERS_PER_REQUEST;
+use crate::wire::message::{MAX_HEADERS_PER_REQUEST, MAX_NEW_BLOCK_COUNT};
 
 const DROPLET_BYTES: u64 = 256 << 10;
 pub(super) const MAX_UNSENT_BYTES: u64 = 32 << 20;
@@ -54,6 +54,8 @@ struct TestClient {
     has_lossy_queue: bool,
     /// `None` for droplets. Each response has the size of a droplet.
     request: Option<Request>,
+    /// Makes it a follower, which requests new pieces of this size.
+    piece_bytes: Option<u64>,
     /// `None` for a loopback client.
     public_subnet: Option<u16>,
     retry_at: Duration,
@@ -90,15 +92,12 @@ fn run_queue(
     step_count: u32,
 ) {
     let (mut actions, mut next_id) = (Actions::default(), 0);
-    let mut jobs = Vec::new();
+    let mut jobs = Vec::<(ConnectionId, RequestId)>::new();
     for now in (0..step_count).map(|index| step * index) {
         for (connection, id) in std::mem::take(&mut jobs) {
-            server.handle_served(
-                now,
-                (connection, id),
-                Ok(vec![0; DROPLET_BYTES as usize].into()),
-                &mut actions,
-            );
+            let byte_count = clients[connection.0 as usize].piece_bytes.unwrap_or(DROPLET_BYTES);
+            let payload = vec![0; byte_count as usize].into();
+            server.handle_served(now, (connection, id), Ok(payload), &mut actions);
         }
         let is_reading =
             |client: &&TestClient| !client.sending.is_empty() && client.downlink_bytes_per_s > 0.0;
@@ -138,7 +137,10 @@ fn run_queue(
                     let address = SocketAddr::from(([0x2001, 0xdb8, subnet, 0, 0, 0, 0, 1], 1));
                     PeerInfo { address, subnet: Subnet::from_ip(address.ip()), ..PEER }
                 });
-                let request = client.request.clone().unwrap_or(DROPLET);
+                let request = match (client.piece_bytes, client.latencies.len() as u64) {
+                    (Some(_), count) => Request::BodyPiece { height: count / 64, index: (count % 64) as u8 },
+                    (None, _) => client.request.clone().unwrap_or(DROPLET),
+                };
                 server.handle_request(
                     now,
                     (connection, &peer, STANDING),
@@ -181,7 +183,9 @@ fn run_queue(
 }
 
 fn count_received_bytes(clients: &[TestClient]) -> f64 {
-    clients.iter().map(|client| client.latencies.len() as f64 * DROPLET_BYTES as f64).sum()
+    let count_bytes =
+        |client: &TestClient| client.latencies.len() as u64 * client.piece_bytes.unwrap_or(DROPLET_BYTES);
+    clients.iter().map(count_bytes).sum::<u64>() as f64
 }
 
 /// Returns the ids of the jobs started and the refusals sent.
@@ -279,6 +283,34 @@ fn bound_on_responses_grows_while_slow_clients_limit_the_rate() {
     run_queue(create_server_with_open_slots(), 100e6, &mut clients, Duration::from_millis(20), 15_000);
     let utilization = count_received_bytes(&clients) / (100.0 * 300.0 * DOWNLINK_BYTES_PER_S);
     assert!(utilization > 0.75, "{utilization}");
+}
+
+/// Returns the fraction of a full uplink that 50 followers get beside 50 joiners. Their tiers have equal shares.
+fn measure_follower_share(piece_bytes: u64, uplink_bytes_per_s: f64) -> f64 {
+    const FOLLOWER_COUNT: usize = 50;
+    let mut server = create_server_with_open_slots();
+    server.set_chain(MAX_NEW_BLOCK_COUNT, 1, Load::Serving);
+    server.set_first_missing_height(MAX_NEW_BLOCK_COUNT);
+    server.set_first_fed_height(u64::MAX);
+    let mut clients = Vec::from_iter((0..2 * FOLLOWER_COUNT).map(|index| TestClient {
+        piece_bytes: (index < FOLLOWER_COUNT).then_some(piece_bytes),
+        ..create_client(1, 1e12)
+    }));
+    run_queue(server, uplink_bytes_per_s, &mut clients, Duration::from_millis(20), 7500);
+    count_received_bytes(&clients[..FOLLOWER_COUNT]) / count_received_bytes(&clients)
+}
+
+#[test]
+fn pieces_that_exceed_a_socket_buffer_keep_their_share_beside_history() {
+    for piece_bytes in [96 << 10, 256 << 10] {
+        for uplink_bytes_per_s in [1e6, 3e6, 10e6] {
+            let share = measure_follower_share(piece_bytes, uplink_bytes_per_s);
+            assert!(
+                (0.4..0.6).contains(&share),
+                "followers got {share} with piece_bytes={piece_bytes} and uplink_bytes_per_s={uplink_bytes_per_s}"
+            );
+        }
+    }
 }
 
 #[test]
