@@ -95,7 +95,7 @@ responses. The last tier gets more than its share only while the uplink is mostl
   holds its slot until its client echoes it, or until it has taken four times as long as the fastest recent ones. Beyond eight responses, slots hold about
   1 s of a full uplink.
 - **While echoes show no queue,** and for 30 s after a response has taken 1 s, the load beyond eight responses and 1 s of the rate is
-  [doubled or halved](bugs/unbounded_slots_starve_followers.md) in rounds of 4 to 20 s, by whether the rate follows it.
+  [doubled or halved](bugs/unbounded_slots_starve_followers.md) in rounds of 4 to 20 s, by whether the rate follows it. That spares a client whose last response was fast.
 - **While the node lags** by 4 to 8 blocks or more, each response has 128 to 256 KiB/s of the uplink's rate, and at least four run.
 - **With many clients,** one echo also ends the earlier small responses, and reflectors get fewer ([stampede-cpu](stampede-cpu.md#fewer-echoes)).
 - **The delay** is the second least one-way delay of echoes to five peers, outbound ones first. A delay that lasts 30 s,

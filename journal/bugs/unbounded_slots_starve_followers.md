@@ -10,7 +10,7 @@
 - **Fix:** `serve/load_limit.rs` doubles or halves the bytes under way in rounds, by whether the total rate follows. Responses that a faster client has overtaken keep no new block waiting.
   A follower beside any loaded peer hedges the last eight pieces against its best other source, up to three times.
 - **Cost:** a follower in a stampede downloads 4% of the new blocks twice, instead of 2 to 5%. If every client needs over 1 s for a response, a fast server takes a round
-  of 4 to 20 s for each doubling of its rate, and stays up to a quarter below the best one.
+  of 4 to 20 s for each doubling of its rate, and stays up to a quarter below the best one. The limit also [throttled fast clients](slow_clients_throttle_idle_server.md#beside-idle-peers-fixed).
 - **Tests:** `node_that_does_not_lag_bounds_its_responses_although_echoes_pass_its_queue`, `late_body_leaves_sources_of_the_typical_speed_for_a_fast_one` and
   `holders_stay_near_the_tip_while_joiners_fill_fair_queueing_uplinks`. `bound_on_responses_grows_while_slow_clients_limit_the_rate` bounds the cost.
 

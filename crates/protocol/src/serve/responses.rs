@@ -28,6 +28,10 @@ const MAX_UNSENT_RELAY_COUNT: usize = 2;
 pub(super) const RELAY_STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A read may exceed the slots if reads then are at most one in this many of the responses under way.
 const READ_COUNT_DIVISOR: usize = 3;
+/// A client is fast for `FAST_CLIENT_LIFETIME` after a bulk response at whose rate the largest other one would take less than this.
+/// That is half of what responses take on an uplink that they fill up to the load limit.
+const MAX_FAST_DURATION: Duration = Duration::from_millis(500);
+const FAST_CLIENT_LIFETIME: Duration = Duration::from_secs(1);
 const INITIAL_DURATION: Duration = Duration::from_secs(1);
 const MAX_DURATION: Duration = Duration::from_secs(15);
 /// What an idle socket takes at once, whatever its client's rate.
@@ -86,6 +90,8 @@ pub(super) struct Responses {
     /// All bytes that sockets have taken.
     pub(super) total_sent_bytes: u64,
     drain_records: FxHashMap<ClientGroup, DrainRecord>,
+    /// Until when each connection counts as fast.
+    fast_until: FxHashMap<ConnectionId, Duration>,
 }
 
 /// The responses that hold a slot.
@@ -176,7 +182,17 @@ impl Responses {
         unsent.map(|(_, response)| now - response.started_at).fold(last_time, Duration::max)
     }
 
+    /// The clients whose responses the load on the uplink has not delayed.
+    pub(super) fn iter_fast_clients(&self, now: Duration) -> impl Iterator<Item = ConnectionId> {
+        self.fast_until.keys().copied().filter(move |&connection| self.is_fast_client(now, connection))
+    }
+
+    pub(super) fn is_fast_client(&self, now: Duration, connection: ConnectionId) -> bool {
+        self.fast_until.get(&connection).is_some_and(|&end_time| now < end_time)
+    }
+
     pub(super) fn remove_expired_drain_records(&mut self, now: Duration) {
+        self.fast_until.retain(|_, end_time| now < *end_time);
         self.drain_records.retain(|_, record| {
             now < record.ended_at + DRAIN_TIME_LIFETIME + STALL_FACTOR * record.drain_time
         });
@@ -219,6 +235,10 @@ impl Responses {
                 other.is_overtaken |=
                     now > other.started_at + STALL_FACTOR * scale_duration(other.classified.byte_count);
             }
+        }
+        let max_bytes = self.entries.values().map(|other| other.classified.byte_count).max().unwrap_or(0);
+        if classified.class == Class::Bulk && scale_duration(max_bytes) < MAX_FAST_DURATION {
+            self.fast_until.insert(key.0, now + FAST_CLIENT_LIFETIME);
         }
         if classified.class == Class::Bulk && !is_overtaken {
             let max_duration =

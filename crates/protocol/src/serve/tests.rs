@@ -314,6 +314,29 @@ fn pieces_that_exceed_a_socket_buffer_keep_their_share_beside_history() {
 }
 
 #[test]
+fn fast_client_does_not_wait_for_the_responses_of_slow_ones() {
+    const IDLE_CLIENT_COUNT: usize = 5;
+    const FAST_BYTES_PER_S: f64 = 30e6;
+    for (slow_count, slow_bytes_per_s) in [(12, 125e3), (24, 60e3), (60, 125e3)] {
+        // The starts fall into different rounds of the load limit.
+        for start_s in [12, 15, 18, 21, 24, 27] {
+            let mut clients = Vec::from_iter((0..IDLE_CLIENT_COUNT).map(|_| create_client(0, 1e12)));
+            let create_slow_client =
+                |index| create_client(2, slow_bytes_per_s * (1.0 + f64::from(index) / 100.0));
+            clients.extend((0..slow_count).map(create_slow_client));
+            let retry_at = Duration::from_secs(start_s.into());
+            clients.push(TestClient { retry_at, ..create_client(8, FAST_BYTES_PER_S) });
+            run_server(1e10, &mut clients, Duration::from_millis(4), (start_s + 2) * 250);
+            let byte_count = count_received_bytes(&clients[clients.len() - 1..]);
+            assert!(
+                byte_count > 0.5 * FAST_BYTES_PER_S,
+                "{byte_count} bytes in 2 s with slow_count={slow_count} and start_s={start_s}"
+            );
+        }
+    }
+}
+
+#[test]
 fn overload_starves_no_request() {
     let mut clients: Vec<_> = (0..100).map(|_| create_client(4, 1e12)).collect();
     run_server(12.5e6, &mut clients, Duration::from_millis(2), 15_000);

@@ -134,6 +134,10 @@ impl TieredQueue {
         self.queues.iter().map(|queue| queue.count_requests(connection)).sum()
     }
 
+    pub(super) fn has_history_request(&self, connection: ConnectionId) -> bool {
+        self.queues[Tier::History as usize].count_requests(connection) > 0
+    }
+
     /// Returns whether the address of `peer` has had another key before.
     pub(super) fn record_key(&mut self, peer: &PeerInfo) -> bool {
         if self.first_keys.len() == MAX_ADDRESS_COUNT {
