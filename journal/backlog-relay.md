@@ -74,6 +74,7 @@ modem, which returned them through the measured uplink, and the clients now exch
 ## Open
 
 - With 200 KB blocks and 3.75 times the chain's rate, or with Silent, the median lag settles at 6 to 12 blocks and single followers reach 24.
-- At 2.9 times the chain's rate, one of six seeds had not recovered after 70 s.
+- At 2.9 times the chain's rate, one of six seeds had not recovered after 70 s. An outage of 14 blocks raises the p99 of the lag to 23 on three seeds, against 17 or 18 at 7.6 times.
+  `short_outage_causes_no_lag_of_20_blocks_behind_a_thin_fed_uplink` is expected to fail for that.
 - [A backlog of whole epochs](bugs/backlog_of_whole_epochs.md) had another cause.
 - With greedy liars the simulation took too long to compare the options, and only fbac5cc6's collapse (119 blocks) was measured.

@@ -64,3 +64,4 @@ Sweep seed 940036 has nine fast dialable joiners. Each now has all eight others 
 - Dividing slots by a claimed need would give them to liars. While all uplinks are full, the last joiner's time does not depend on who finishes first, so protected slots still go by age.
 - Dialable joiners have about twice as many peers as undialable ones, and receive more control traffic: 1.15 times what they lack.
 - Poisoners that restart under new keys, and liars that rebuild the sealed epoch, hold up to half of a dialable holder's slots after the seal. Few holders have caught them lying.
+  `old_clients_that_supply_nothing_do_not_keep_half_of_the_slots` is expected to fail for that.

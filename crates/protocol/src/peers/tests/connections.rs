@@ -215,6 +215,28 @@ fn burst_of_dials_evicts_one_unexpired_lease_a_second_and_no_protected_peer() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: liars_keep_protected_slots")]
+fn old_clients_that_supply_nothing_do_not_keep_half_of_the_slots() {
+    const SLOT_COUNT: usize = 80;
+    const LIAR_COUNT: usize = SLOT_COUNT / 2;
+    // The liars connect first, and are a third of the clients. Every client requests history, as after a seal.
+    let mut network = create_full_node(SLOT_COUNT);
+    (SLOT_COUNT..3 * LIAR_COUNT).for_each(|_| _ = add_client(&mut network));
+    for _ in 0..300 {
+        let server = &mut network.nodes[0];
+        server.peers.keys().for_each(|&id| server.peering.note_client(id));
+        network.run_for_s(1);
+    }
+    let clients = list_clients(&network);
+    assert_eq!(clients.len(), SLOT_COUNT);
+    let liar_slot_count = clients.range(..=LIAR_COUNT as u32).count();
+    assert!(
+        liar_slot_count <= SLOT_COUNT * 2 / 5,
+        "known issue: liars_keep_protected_slots: liars hold {liar_slot_count} of {SLOT_COUNT} slots"
+    );
+}
+
+#[test]
 fn expired_leases_and_dialers_of_the_earlier_release_admit_at_once() {
     for is_expired in [false, true] {
         let mut network = create_full_node(80);
