@@ -228,7 +228,7 @@ impl Assignment<'_> {
         let mut waiting_count = 0;
         while !gap.is_empty()
             && waiting_count < MAX_WAITING_BODY_COUNT
-            && let Some(height) = self.find_offered_height(&gap).filter(|&height| self.has_capacity(height))
+            && let Some(height) = self.find_requestable_height(gap.clone())
             && let Some(lengths) = lengths.get_or_load(self.node, self.actions, height)
         {
             let lengths = &lengths[..lengths.len().min((gap.end - height) as usize)];
@@ -252,6 +252,18 @@ impl Assignment<'_> {
     fn has_capacity(&self, height: u64) -> bool {
         self.budget.has_capacity(height)
             && self.fetcher.requests.is_admitted(Requester::Bodies, self.priority)
+    }
+
+    /// The first offered height in `gap` that has capacity. Above one without, only a partial body can have it.
+    fn find_requestable_height(&self, mut gap: Range<u64>) -> Option<u64> {
+        loop {
+            let height = self.find_offered_height(&gap)?;
+            if self.has_capacity(height) {
+                return Some(height);
+            }
+            let mut partial_heights = self.partial_bodies.iter_heights(height + 1..gap.end);
+            gap.start = partial_heights.find(|&height| self.has_capacity(height))?;
+        }
     }
 
     /// The first height in `gap` of which a free peer offers the body or a piece. A last resort is always free, so its

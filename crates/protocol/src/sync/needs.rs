@@ -7,7 +7,7 @@ use cistern_code::SLICE_DROPLET_COUNT;
 use rangemap::RangeSet;
 use rustc_hash::FxHashSet;
 
-use super::raw_budget::{is_reserve_exceeded, is_unsavable, may_fetch_raw};
+use super::raw_budget::{has_lost_holders, is_reserve_exceeded, is_unsavable, may_fetch_raw};
 use super::window_fetch::WindowFetch;
 use super::{BodyFetcher, find_offer};
 use crate::history::admission::{Admission, Preemption, admit_epochs};
@@ -352,9 +352,7 @@ fn iter_store_epochs(
     let partial_epochs = local.iter_partial_raw_epochs().filter(|&epoch| {
         let can_complete = || {
             has_enough_droplets(node, fetcher, epoch)
-                // Lost bodies do not wait for the surplus that makes droplets preferable to raw offers.
-                || inventory.lost_heights.overlaps(&local.get_heights(epoch))
-                    && count_offered_droplets(fetcher, epoch) >= node.config.coding.symbol_count.into()
+                || may_restore_lost_bodies(node, peering, fetcher, epoch)
                 // A rebuild visits in turn the holders that cannot all be connected.
                 || !node.config.has_sockets_for_holders() && !is_unsavable(node, peering, fetcher, epoch)
                 || (!rebuild.is_complete(epoch) && is_raw_preferred(node, fetcher, epoch))
@@ -362,6 +360,18 @@ fn iter_store_epochs(
         local.has_slice(epoch) && node.get_proof(epoch).is_none() && can_complete()
     });
     missing_slices.chain(partial_epochs.take(MAX_OPEN_EPOCHS)).filter(|&epoch| !local.has_all_bodies(epoch))
+}
+
+/// Whether peers may supply a body of `epoch` that damage has removed. It waits neither for a surplus of droplets, nor for
+/// one peer with all the others.
+fn may_restore_lost_bodies(node: &NodeState, peering: &Peering, fetcher: &Fetcher, epoch: u64) -> bool {
+    let epoch_heights = RangeSet::from([node.local.get_heights(epoch)]);
+    let lost_heights = &node.local.get_inventory().lost_heights & &epoch_heights;
+    let offers_lost_body = |peer| lost_heights.iter().any(|heights| find_offer(peer, heights).is_some());
+    !lost_heights.is_empty()
+        && (count_offered_droplets(fetcher, epoch) >= node.config.coding.symbol_count.into()
+            || !node.config.has_sockets_for_holders() && !has_lost_holders(node, peering, fetcher, epoch)
+            || fetcher.peers.iter().any(|(_, peer)| !peer.is_suspect() && offers_lost_body(peer)))
 }
 
 /// Whether the raw bodies of `epoch` would only serve the API's streams. A part of them completes a peel only from the store.

@@ -49,6 +49,10 @@ impl PartialBodies {
         self.bodies.range(first_height..).next().map(|(&height, _)| height)
     }
 
+    pub(super) fn iter_heights(&self, heights: Range<u64>) -> impl Iterator<Item = u64> {
+        self.bodies.range(heights).map(|(&height, _)| height)
+    }
+
     pub(super) fn count_pieces(&self, heights: Range<u64>) -> u32 {
         self.bodies.range(heights).map(|(_, body)| body.held_pieces.count_ones()).sum()
     }

@@ -247,3 +247,21 @@ fn pieces_of_a_closed_stream_do_not_delay_the_next_read() {
     node.run_for(4);
     assert!(node.inventory.raw_heights.contains(&32));
 }
+
+#[test]
+fn body_that_fills_the_budget_is_completed_before_a_lower_one_that_is_offered_later() {
+    let mut node = Follower::new(2, Some(1024));
+    let mut config = Config { split_alignment: Some(1024), ..create_config() };
+    config.payload_limits.body_bytes = BODY_BYTES / 2;
+    let tip = Some(Tip { height: 1, id: BLOCK_ID, timestamp_ms: 0 });
+    node.protocol =
+        Protocol::new(get_clocks(Duration::ZERO), config, StoredState { tip, ..StoredState::default() });
+    node.add_peer(1, Announcement::default());
+    node.events.push_back(receive_control(Control::Pieces { height: 1, pieces: ALL_PIECES - 1 }));
+    node.run_for(3);
+    assert_eq!(node.partial_bodies, [(1, ALL_PIECES - 1)].into());
+
+    node.add_peer(2, announce_bodies(0..2, Load::Idle));
+    node.run_for(4);
+    assert_eq!(node.inventory.raw_heights, [0..2].into());
+}

@@ -112,3 +112,32 @@ fn lost_log_is_rebuilt_from_holders_with_less_than_the_preferred_surplus_of_drop
     assert!(network.opened_epochs.contains(&1));
     assert!(network.count_droplet_requests() > 0);
 }
+
+#[test]
+fn lost_log_is_rebuilt_under_a_connection_limit_from_holders_that_cannot_save_it() {
+    let inventory = create_damaged_node(2..4, Role::Full).inventory;
+    let mut network = Network::with_config(2, inventory, |config| config.peering.max_outbound_count = 1);
+    // The connected holder offers 75% of the symbols.
+    network.add_holders(0..1, Honest).add_records(100..103).run_for(4);
+    assert!(network.opened_epochs.contains(&1));
+}
+
+#[test]
+fn lost_bodies_are_fetched_from_peers_that_each_have_a_part() {
+    // One slice and one body complete the epoch.
+    for (offered_heights, slice_epochs, expected_heights) in
+        [(&[3][..], 0..2, 2..4), (&[3], 0..0, 3..4), (&[2, 3], 0..0, 2..4)]
+    {
+        let mut network = create_damaged_node(2..4, Role::Full);
+        for &height in offered_heights {
+            network.add_raw_holders(0..1, Honest).edit_announcements(|announcement| {
+                announcement.raw_heights = create_set(height..height + 1);
+                announcement.slice_epochs = create_set(slice_epochs.clone());
+            });
+            network.run_for(1);
+        }
+        assert_eq!(network.run_for(20).inventory.raw_heights, create_set(expected_heights));
+        let decoder_count = network.opened_epochs.len();
+        assert_eq!(network.run_for(120).opened_epochs.len(), decoder_count, "{offered_heights:?}");
+    }
+}
