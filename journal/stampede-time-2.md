@@ -11,6 +11,9 @@ The first run, of 0a1b9987, showed two regressions that no scaled copy had shown
 In that run, 60 undialable holders lost readiness. [The fix](bugs/unbounded_slots_starve_followers.md) had run only in the simulator, which never showed that loss. A third run asks whether the holders
 now stay ready, and what that fix and the other bug fixes up to ab801bae cost the p99, the median `download_ratio` and the storage cap.
 
+In that run 135 lost readiness. The [fix of the cap on unsent pieces](bugs/unbounded_slots_starve_followers.md#the-cap-on-unsent-pieces), 0744f12a, and the [exemption of fast clients](bugs/slow_clients_throttle_idle_server.md), 20b2549f,
+have run only on one machine, which cannot hold 6,000 processes. A fourth run asks whether honest undialable holders stay ready with both, and what they cost the p99 of 318 s, the median `download_ratio` of 1.13 and the storage cap.
+
 ## Result
 
 The third run has [its own section](#the-run-of-ab801bae). One run each, with the first table's machines and faults. The two new runs used 350 and 359 core-hours.
