@@ -2,7 +2,8 @@
 //!
 //! Each claimant's next epoch ranks before any lookahead, and the list ends where the budget does. A stream
 //! whose next epoch is not admitted continues with partial reads, so no consumer waits for another. If those fail, it
-//! takes turns with the other such streams and with the store, one epoch each.
+//! takes turns with the other such streams and with the store, one epoch each. An epoch whose raw bodies only pass through
+//! the read buffer needs no turn: it lasts as long as its consumer takes, and has no decoder.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -51,6 +52,8 @@ enum Claim {
 pub(crate) struct Admission {
     /// The epochs to fetch whole, in order of priority.
     pub(crate) whole_epochs: Vec<u64>,
+    /// Those of them that have memory only for the read buffer, and so must get no decoder.
+    pub(crate) buffered_epochs: Vec<u64>,
     /// The blocks to fetch by partial reads, in order of priority.
     pub(crate) read_ranges: Vec<Range<u64>>,
     /// Those of `whole_epochs` that only slow consumers claim. They yield to an audit or a repair.
@@ -96,7 +99,8 @@ impl Preemption {
     }
 }
 
-/// `store_epochs` are the epochs that the store needs, in order. `raw_epochs` are fetched without a decoder.
+/// `store_epochs` are the epochs that the store needs, in order. `raw_epochs` are fetched without a decoder, and so is
+/// an epoch that `is_buffered`.
 pub(crate) fn admit_epochs(
     node: &NodeState,
     fetcher: &Fetcher,
@@ -106,6 +110,7 @@ pub(crate) fn admit_epochs(
     store_epochs: impl Iterator<Item = u64>,
     raw_epochs: &RangeSet<u64>,
     preemption: &Preemption,
+    is_buffered: impl Fn(u64) -> bool,
 ) -> Admission {
     let local = &node.local;
     let is_postponed =
@@ -146,7 +151,7 @@ pub(crate) fn admit_epochs(
 
     let consumer_count = streams.count_buffering_consumers(local);
     let mut free_bytes = node.config.decode_budget_bytes.saturating_sub(consumer_count * CONSUMER_BYTES);
-    let (mut whole_epochs, mut idle_epochs) = (Vec::new(), Vec::new());
+    let (mut whole_epochs, mut idle_epochs, mut buffered_epochs) = (Vec::new(), Vec::new(), Vec::new());
     let coverage_bytes = u64::from(preemption.is_coverage_running) * node.config.coding.epoch_bytes;
     let has_active_stream = windows.iter().any(|window| !window.is_slow && !window.is_read);
     let is_output_idle = !has_active_stream
@@ -156,6 +161,7 @@ pub(crate) fn admit_epochs(
         });
     let rebuilding_count = windows.iter().filter(|window| !window.whole_epochs.is_empty()).count();
     let (mut decoder_count, mut disk_epoch) = (0, None);
+    let buffer_bytes = node.config.payload_limits.body_bytes.min(CONSUMER_BYTES);
     let is_output_epoch = |epoch| windows.iter().any(|window| window.is_output && window.next_epoch == epoch);
     let has_failed_read = |epoch| {
         !is_output_epoch(epoch)
@@ -196,6 +202,18 @@ pub(crate) fn admit_epochs(
             Claim::NextOfStream => !has_active_stream,
             _ => false,
         };
+        // The margin of the budget covers one consumer beside a decoder that fills it.
+        let stream_count = windows.iter().filter(|window| window.next_epoch == epoch).count() as u64;
+        if stream_count > 0
+            && (buffered_epochs.is_empty() || free_bytes >= buffer_bytes)
+            && is_buffered(epoch)
+        {
+            free_bytes = free_bytes.saturating_sub(stream_count * buffer_bytes);
+            idle_epochs.extend(is_idle.then_some(epoch));
+            buffered_epochs.push(epoch);
+            whole_epochs.push(epoch);
+            continue;
+        }
         if is_idle
             && coverage_bytes > 0
             && !matches!(claim, Claim::NextOfOutput | Claim::NextOfStream)
@@ -209,7 +227,7 @@ pub(crate) fn admit_epochs(
                 && whole_epochs.iter().copied().any(is_output_epoch)
                 && !whole_epochs.iter().copied().any(has_failed_read)
         };
-        if whole_epochs.is_empty() || free_bytes >= required_bytes {
+        if whole_epochs.len() == buffered_epochs.len().min(1) || free_bytes >= required_bytes {
             free_bytes = free_bytes.saturating_sub(epoch_bytes);
         } else if disk_epoch.is_none() && (rebuild.is_on_disk(epoch) || waits_for_output()) {
             disk_epoch = Some(epoch);
@@ -246,6 +264,7 @@ pub(crate) fn admit_epochs(
     }
     Admission {
         whole_epochs,
+        buffered_epochs,
         read_ranges,
         idle_epochs,
         lingering_epochs,

@@ -1,5 +1,6 @@
 //! Which sealed epochs the node needs next, and whether to fetch each raw or as droplets.
 
+use std::cell::LazyCell;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -81,6 +82,14 @@ pub(crate) struct Needs {
     switched_epochs: RangeSet<u64>,
 }
 
+/// Whether to fetch an epoch only raw, and the conditions that also decide on raw bodies beside its droplets.
+struct SourceChoice {
+    is_raw_preferred: bool,
+    is_prunable: bool,
+    has_disk_space: bool,
+    is_queued: bool,
+}
+
 impl Needs {
     /// Whether the node or a consumer waits for one of `epochs`, and may get it.
     pub(crate) fn is_any_urgent(&self, epochs: &[u64]) -> bool {
@@ -125,17 +134,64 @@ impl Needs {
         .filter(|&epoch| !streams.is_epoch_unscanned(&node.local, epoch));
         let checked_epoch = self.checked_epoch.filter(|&epoch| !node.local.has_all_bodies(epoch));
         let store_epochs = Vec::from_iter(checked_epoch.into_iter().chain(store_epochs));
-        let Admission { whole_epochs, read_ranges, idle_epochs, lingering_epochs, disk_epoch, spare_bytes } =
-            admit_epochs(
-                node,
-                fetcher,
-                streams,
-                rebuild,
-                slices,
-                store_epochs.iter().copied(),
-                &self.window.epochs,
-                &self.preemption,
-            );
+        let are_peers_loaded =
+            LazyCell::new(|| fetcher.peers.are_loaded() || are_holders_loaded(node, peering, fetcher));
+        let choose_source = |needs: &Self, epoch, fetched_epochs: &[u64]| {
+            // Such bodies would be pruned on arrival, and fetched again.
+            let local = &node.local;
+            let is_prunable =
+                local.has_slice(epoch) && local.is_saved(epoch) && !streams.is_epoch_awaited(local, epoch);
+            // The decoder completes a partly raw epoch. Any other retained one would be downloaded twice.
+            let is_raw_too_slow = node.get_time() < needs.raw_slow_until
+                && (!is_retained(epoch) || local.get_raw_epochs().contains(&epoch))
+                && !local.lacks_only_new_bodies(epoch)
+                && count_offered_droplets(fetcher, epoch) >= node.config.coding.symbol_count.into();
+            // A consumer's epoch may use the reserve, so that it gets its blocks or the error of the full disk.
+            let has_disk_space =
+                !is_reserve_exceeded(node, fetcher, epoch, fetched_epochs, needs.are_headers_pending)
+                    || streams.is_epoch_awaited(local, epoch);
+            // Loaded holders explain a slow peel.
+            let is_queued = *are_peers_loaded
+                && !is_retained(epoch)
+                && !local.lacks_only_new_bodies(epoch)
+                && rebuild.get_stall_time(node.get_time(), epoch).is_none_or(|time| time < LOADED_STALL_TIME);
+            let may_switch = is_retained(epoch)
+                && !rebuild.is_worth_keeping(epoch)
+                && !needs.switched_epochs.contains(&epoch);
+            let is_raw_preferred = is_raw_trusted
+                && has_disk_space
+                && (!rebuild.has_fetch(epoch) || may_switch)
+                && !is_prunable
+                && !is_raw_too_slow
+                && (is_raw_preferred(node, fetcher, epoch)
+                    || is_retained(epoch) && is_offered_raw(node, fetcher, epoch))
+                && may_fetch_raw(node, peering, fetcher, epoch, fetched_epochs, is_queued);
+            SourceChoice { is_raw_preferred, is_prunable, has_disk_space, is_queued }
+        };
+        let can_buffer = |epoch| {
+            !store_epochs.contains(&epoch)
+                && !is_retained(epoch)
+                && can_buffer_epoch(node, fetcher, streams, deferred_epochs, epoch)
+        };
+        let Admission {
+            whole_epochs,
+            buffered_epochs,
+            read_ranges,
+            idle_epochs,
+            lingering_epochs,
+            disk_epoch,
+            spare_bytes,
+        } = admit_epochs(
+            node,
+            fetcher,
+            streams,
+            rebuild,
+            slices,
+            store_epochs.iter().copied(),
+            &self.window.epochs,
+            &self.preemption,
+            |epoch| can_buffer(epoch) && choose_source(self, epoch, &[]).is_raw_preferred,
+        );
         (self.lingering_epochs, self.disk_epoch, self.reads.spare_bytes) =
             (lingering_epochs, disk_epoch, spare_bytes);
         self.idle_epochs = idle_epochs.into_iter().map(|epoch| epoch..epoch + 1).collect();
@@ -143,22 +199,11 @@ impl Needs {
         self.reserve_blocked_epochs.clear();
         self.buffered_epochs.clear();
         self.raw_epochs.extend(self.window.epochs.iter().cloned().flatten());
-        let are_peers_loaded = !whole_epochs.is_empty()
-            && (fetcher.peers.are_loaded() || are_holders_loaded(node, peering, fetcher));
         for epoch in whole_epochs {
-            // Such bodies would be pruned on arrival, and fetched again.
-            let local = &node.local;
-            let is_prunable =
-                local.has_slice(epoch) && local.is_saved(epoch) && !streams.is_epoch_awaited(local, epoch);
-            // The decoder completes a partly raw epoch. Any other retained one would be downloaded twice.
-            let is_raw_too_slow = node.get_time() < self.raw_slow_until
-                && (!is_retained(epoch) || local.get_raw_epochs().contains(&epoch))
-                && !local.lacks_only_new_bodies(epoch)
-                && count_offered_droplets(fetcher, epoch) >= node.config.coding.symbol_count.into();
-            // A consumer's epoch may use the reserve, so that it gets its blocks or the error of the full disk.
-            let has_disk_space =
-                !is_reserve_exceeded(node, fetcher, epoch, &self.raw_epochs, self.are_headers_pending)
-                    || streams.is_epoch_awaited(local, epoch);
+            // A buffered epoch takes no disk space, so the other epochs do not limit it.
+            let fetched_epochs = if buffered_epochs.contains(&epoch) { &[] } else { &self.raw_epochs[..] };
+            let SourceChoice { is_raw_preferred, is_prunable, has_disk_space, is_queued } =
+                choose_source(self, epoch, fetched_epochs);
             if !has_disk_space
                 && is_reserve_exceeded(node, fetcher, epoch, &[], self.are_headers_pending)
                 && is_offered_raw(node, fetcher, epoch)
@@ -169,22 +214,6 @@ impl Needs {
             {
                 self.reserve_blocked_epochs.push(epoch);
             }
-            // Loaded holders explain a slow peel.
-            let is_queued = are_peers_loaded
-                && !is_retained(epoch)
-                && !local.lacks_only_new_bodies(epoch)
-                && rebuild.get_stall_time(node.get_time(), epoch).is_none_or(|time| time < LOADED_STALL_TIME);
-            let may_switch = is_retained(epoch)
-                && !rebuild.is_worth_keeping(epoch)
-                && !self.switched_epochs.contains(&epoch);
-            let is_raw_preferred = is_raw_trusted
-                && has_disk_space
-                && (!rebuild.has_fetch(epoch) || may_switch)
-                && !is_prunable
-                && !is_raw_too_slow
-                && (is_raw_preferred(node, fetcher, epoch)
-                    || is_retained(epoch) && is_offered_raw(node, fetcher, epoch))
-                && may_fetch_raw(node, peering, fetcher, epoch, &self.raw_epochs, is_queued);
             if !is_raw_preferred {
                 self.coded_epochs.push(epoch);
             } else if rebuild.has_fetch(epoch) {
@@ -197,8 +226,7 @@ impl Needs {
                     && may_fetch_raw(node, peering, fetcher, epoch, &self.raw_epochs, is_queued)
             {
                 self.raw_epochs.push(epoch);
-                let is_stored = store_epochs.contains(&epoch) || is_retained(epoch);
-                if !is_stored && can_buffer_epoch(node, fetcher, streams, deferred_epochs, epoch) {
+                if can_buffer(epoch) {
                     self.buffered_epochs.push(epoch);
                 }
             }

@@ -634,6 +634,15 @@ impl Network {
                 return None;
             }
             Job::Certificate(job) => Outcome::Certificate(self.execute_certificate_job(job)?),
+            Job::Read(ReadJob::Open(epoch)) => {
+                let block_symbols = vec![0..SYMBOL_COUNT / 2, SYMBOL_COUNT / 2..SYMBOL_COUNT];
+                let map = SymbolMap {
+                    symbol_bytes: SYMBOL_BYTES,
+                    first_height: epoch * BLOCKS_PER_EPOCH,
+                    block_symbols,
+                };
+                Outcome::Read(ReadOutcome::Opened { epoch, result: Ok(map) })
+            }
             Job::Read(job) => return execute_read_job(job, SYMBOL_BYTES),
             job => return self.execute_decoder_job(job),
         })

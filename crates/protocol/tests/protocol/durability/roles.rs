@@ -133,3 +133,20 @@ fn stream_stores_no_body_of_a_saved_epoch_that_one_peer_offers_raw() {
     assert_eq!(network.run_for(10).inventory.buffered_heights, create_set(4..6));
     assert!(network.inventory.raw_heights.is_empty());
 }
+
+/// No consumer counts as slow within the first second.
+#[test]
+fn buffered_streams_do_not_wait_for_the_memory_of_an_epoch() {
+    let epochs = create_set(0..20);
+    let inventory = Inventory { slice_epochs: epochs.clone(), saved_epochs: epochs, ..Inventory::default() };
+    let mut network = Network::with_config(20, inventory, |config| {
+        (config.coding.epoch_bytes, config.decode_budget_bytes) = (256 << 20, 128 << 20)
+    });
+    network.add_raw_holders(0..1, Honest).add_records(10..20);
+    let ranges = [4..6, 10..12, 20..22];
+    for (id, heights) in (1..).zip(ranges.clone()) {
+        network.events.push(Event::StreamOpened { stream: StreamId(id), heights });
+    }
+    assert_eq!(network.run_for(1).inventory.buffered_heights, ranges.into());
+    assert!(network.inventory.raw_heights.is_empty() && network.opened_epochs.is_empty());
+}
