@@ -6,6 +6,7 @@ use cistern_protocol::*;
 
 use super::network::Behavior::*;
 use super::network::*;
+use super::visits::add_listeners;
 
 /// Returns a node that has the slices of both epochs and no body. Only epoch 0 is marked saved.
 fn create_damaged_node(lost_heights: Range<u64>, role: Role) -> Network {
@@ -140,4 +141,38 @@ fn lost_bodies_are_fetched_from_peers_that_each_have_a_part() {
         let decoder_count = network.opened_epochs.len();
         assert_eq!(network.run_for(120).opened_epochs.len(), decoder_count, "{offered_heights:?}");
     }
+}
+
+/// The log is lost after the first audit, which would release it if that drew its epoch.
+#[test]
+#[should_panic(expected = "known issue: lost_logs_fill_disk_reserve")]
+fn lost_log_is_released_on_a_proof_without_room_for_an_epoch() {
+    let inventory =
+        Inventory { slice_epochs: create_set(0..30), spare_epoch_count: Some(0), ..Inventory::default() };
+    let mut network = Network::new(30, inventory);
+    network.answers_pings = true;
+    network.add_holders(0..12, Honest).run_for(1).protocol.request_audit(Some(0));
+    network.run_for(30).inventory.lost_heights = create_set(40..42);
+    network.publish_inventory();
+    assert!(network.run_for(600).inventory.raw_heights.is_empty());
+    assert!(network.inventory.lost_heights.is_empty(), "known issue: lost_logs_fill_disk_reserve");
+}
+
+/// Returns the dials in the eleventh minute, among 200 peers that have no slice.
+fn count_late_dials(lost_heights: Range<u64>) -> u32 {
+    let inventory = create_damaged_node(lost_heights, Role::Full).inventory;
+    let mut network = Network::with_config(2, inventory, |config| config.coding.min_saved_slices = 80);
+    (network.answers_pings, network.has_tail_on_listeners) = (true, true);
+    network.add_holders(0..1, Honest);
+    let dial_count = add_listeners(&mut network, 1..201, Honest).run_for(600).dial_count;
+    network.run_for(60).dial_count - dial_count
+}
+
+#[test]
+#[should_panic(expected = "known issue: lost_log_search_never_ends")]
+fn search_for_a_log_that_no_peer_has_slows_down() {
+    const MAX_DIAL_COUNT: u32 = 100;
+    assert!(count_late_dials(0..0) <= MAX_DIAL_COUNT);
+    let dial_count = count_late_dials(2..4);
+    assert!(dial_count <= MAX_DIAL_COUNT, "known issue: lost_log_search_never_ends: {dial_count} dials");
 }
