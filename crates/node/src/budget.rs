@@ -10,6 +10,9 @@ use crate::running_time::sleep_running_time;
 
 const CONTENTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
+/// A reservation that ends when all threads that may have its bytes in memory have dropped it.
+pub(crate) type SharedReservation = Arc<OwnedSemaphorePermit>;
+
 /// Bytes are reserved in whole units, so the number of units also bounds the number of holders.
 #[derive(Clone)]
 pub(crate) struct Budget {

@@ -15,10 +15,11 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::{JoinSet, spawn_blocking, yield_now};
 use tokio::time::{Instant, Sleep, sleep};
 
+use crate::budget::SharedReservation;
 use crate::clock::{read_clocks, read_max_clock_error_ms};
 use crate::drain::add_store_faults;
 use crate::error::NodeError;
-use crate::executor::{Executor, Report, create_channel_sink};
+use crate::executor::{Executor, Report, create_reserved_sink};
 use crate::handle::block_stream::BlockStream;
 use crate::handle::{Command, NodeHandle, NodeStatus};
 use crate::manifests::ManifestProgress;
@@ -357,7 +358,9 @@ impl Driver {
             Command::ReadProofPrefix(height, file, reply) => {
                 self.node.executor.read_proof_prefix(height, file, reply);
             }
-            Command::OpenStream(request, reply) => _ = reply.send(self.open_stream(request)),
+            Command::OpenStream(request, reservation, reply) => {
+                _ = reply.send(self.open_stream(request, reservation))
+            }
             Command::CloseStream(stream) => self.close_stream(stream, Ok(())),
             Command::ReportFault(error, request_bytes) => {
                 // A request is buffered on the disk, and then stored.
@@ -433,7 +436,11 @@ impl Driver {
         .add_store_faults(&self.node.store)
     }
 
-    fn open_stream(&mut self, request: StreamRequest) -> Result<BlockStream, StreamError> {
+    fn open_stream(
+        &mut self,
+        request: StreamRequest,
+        reservation: Option<SharedReservation>,
+    ) -> Result<BlockStream, StreamError> {
         let heights = request.get_heights(&self.node.store)?;
         let is_single_block = request.until_height == Some(request.from_height);
         let (max_count, kind) =
@@ -443,7 +450,7 @@ impl Driver {
         }
         self.last_stream.0 += 1;
         let stream = self.last_stream;
-        let (sink, pieces) = create_channel_sink();
+        let (sink, pieces) = create_reserved_sink(reservation);
         let (result, result_receiver) = oneshot::channel();
         if heights.is_empty() {
             _ = result.send(Ok(()));

@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use tempfile::{SpooledData, SpooledTempFile};
 use tokio::sync::{mpsc, oneshot};
 
+use crate::budget::SharedReservation;
 use crate::error::{NodeError, NodeStopped};
 use crate::executor::{ProofPrefix, SubmitError};
 use crate::handle::block_stream::BlockStream;
@@ -117,7 +118,7 @@ pub(crate) enum Command {
     SubmitManifest(ManifestSubmission, oneshot::Sender<Result<bool, SubmitManifestError>>),
     GetManifestProgress(u64, oneshot::Sender<ManifestProgress>),
     ReadProofPrefix(u64, SpooledTempFile, oneshot::Sender<Result<ProofPrefix, LocalError>>),
-    OpenStream(StreamRequest, oneshot::Sender<Result<BlockStream, StreamError>>),
+    OpenStream(StreamRequest, Option<SharedReservation>, oneshot::Sender<Result<BlockStream, StreamError>>),
     CloseStream(StreamId),
     /// With the length of the refused request.
     ReportFault(LocalError, u64),
@@ -291,15 +292,16 @@ impl NodeHandle {
         if until_height == Some(from_height) {
             return open_read(self, from_height, should_follow).await;
         }
-        self.open_driver_stream(StreamRequest { from_height, until_height, should_follow }).await
+        self.open_driver_stream(StreamRequest { from_height, until_height, should_follow }, None).await
     }
 
-    /// For one block, the caller must have reserved its memory in `read_limits`.
+    /// One block needs a `reservation` of its memory in `read_limits`, which lasts until its delivery has ended.
     pub(crate) async fn open_driver_stream(
         &self,
         request: StreamRequest,
+        reservation: Option<SharedReservation>,
     ) -> Result<BlockStream, StreamError> {
-        self.call_driver(|reply| Command::OpenStream(request, reply)).await?
+        self.call_driver(|reply| Command::OpenStream(request, reservation, reply)).await?
     }
 
     /// Ends the node's own output, and waits until its consumer has taken the last record whole.

@@ -352,3 +352,26 @@ fn concurrent_reads_of_one_block_download_it_once_with_a_cache() {
     let byte_count = get_byte_count(&reader, "downloaded_bytes") - initial_bytes;
     assert!(byte_count < 2 * BODY_BYTES, "{byte_count}");
 }
+
+#[test]
+fn cancelled_reads_keep_their_budget_while_their_threads_read_the_cache() {
+    /// The budget for stored and cached blocks admits this many.
+    const MAX_READ_COUNT: usize = 32;
+    let workspace = Workspace::new(BLOCK_COUNT);
+    let source = start_source(&workspace, BLOCK_COUNT, "");
+    let reader = start_reader(&workspace, &source, "--cache-limit 10MiB");
+    reader.get_bytes("/v1/blocks/20");
+    // A read of a FIFO without a writer never ends.
+    let path = workspace.get_path(&format!("reader/read-cache/{}.record", workspace.chain.get_header(20).id));
+    fs::remove_file(&path).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+    let count_threads = || fs::read_dir(format!("/proc/{}/task", reader.get_process_id())).unwrap().count();
+    let initial_count = count_threads();
+    for _ in 0..3 * MAX_READ_COUNT {
+        let mut stream = TcpStream::connect(reader.api_address).unwrap();
+        write!(stream, "GET /v1/blocks/20 HTTP/1.1\r\nHost: localhost\r\n\r\n").unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(20));
+    }
+    let added_count = count_threads().saturating_sub(initial_count);
+    assert!(added_count < 3 * MAX_READ_COUNT / 2, "{added_count}");
+}

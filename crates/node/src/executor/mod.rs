@@ -72,6 +72,7 @@ pub(crate) use self::context::read_free_bytes;
 use self::copies::CopyTable;
 use self::decoding::DecodeWorkers;
 use self::delivery::Stream;
+pub(crate) use self::output::create_reserved_sink;
 pub use self::output::{BlockReceiver, Sink, create_channel_sink, open_output};
 pub(crate) use self::proof::ProofPrefix;
 use self::reads::SymbolCache;

@@ -10,7 +10,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use crate::budget::Budget;
+use crate::budget::{Budget, SharedReservation};
 use crate::handle::NodeHandle;
 use crate::handle::block_stream::BlockStream;
 use crate::read_cache::ReadCache;
@@ -104,7 +104,8 @@ pub(crate) struct LoadedRecord {
     /// The time that the load took, unless the body is stored.
     fetch_time: Option<Duration>,
     budget: Budget,
-    _reservation: OwnedSemaphorePermit,
+    /// A thread that works on the record has it too, since a cancellation does not stop that thread.
+    reservation: SharedReservation,
 }
 
 impl LoadedRecord {
@@ -138,8 +139,12 @@ impl LoadedRecord {
             Self::load_reserved(node.clone(), height, info, limits.fetched_budget.clone(), reservation)
                 .await?;
         if let Some((cache, id)) = cache {
-            let pieces = record.pieces.clone();
-            _ = spawn_blocking(move || cache.write_record(id, &pieces)).await;
+            let (pieces, reservation) = (record.pieces.clone(), record.reservation.clone());
+            _ = spawn_blocking(move || {
+                cache.write_record(id, &pieces);
+                drop((pieces, reservation));
+            })
+            .await;
         }
         Ok(record)
     }
@@ -158,17 +163,11 @@ impl LoadedRecord {
             !genesis.get_declarations().requires_certificate(height)
                 || matches!(genesis.ledger.parse_record_prefix(record), Ok(Parsed::Complete(prefix)) if prefix.certificate.is_some())
         };
-        let record = spawn_blocking(move || cache.read_record(id, has_required_certificate)).await.ok()??;
+        let read_record =
+            move || Some((cache.read_record(id, has_required_certificate)?, Arc::new(reservation)));
+        let (record, reservation) = spawn_blocking(read_record).await.ok()??;
         let body_bytes = info.byte_count as usize;
-        Some(Self {
-            node,
-            height,
-            pieces: vec![record],
-            body_bytes,
-            fetch_time: None,
-            budget,
-            _reservation: reservation,
-        })
+        Some(Self { node, height, pieces: vec![record], body_bytes, fetch_time: None, budget, reservation })
     }
 
     async fn load_reserved(
@@ -181,7 +180,8 @@ impl LoadedRecord {
         let limits = &node.read_limits;
         let start_time = Instant::now();
         let request = StreamRequest { from_height: height, until_height: Some(height), should_follow: false };
-        let mut collect = node.open_driver_stream(request).await?.try_collect();
+        let reservation = Arc::new(reservation);
+        let mut collect = node.open_driver_stream(request, Some(reservation.clone())).await?.try_collect();
         let pieces = loop {
             match timeout(STREAM_STALL_TIME, &mut collect).await {
                 Ok(pieces) => break pieces?,
@@ -196,7 +196,7 @@ impl LoadedRecord {
             body_bytes: byte_count as usize,
             fetch_time: (!is_stored).then(|| start_time.elapsed()),
             budget,
-            _reservation: reservation,
+            reservation,
         })
     }
 

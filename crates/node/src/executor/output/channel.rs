@@ -3,6 +3,7 @@
 use bytes::{Bytes, BytesMut};
 
 use super::{OutputRecord, SinkError};
+use crate::budget::SharedReservation;
 
 /// The queue holds at most 1 MiB, and so keeps at most two large bodies in memory.
 const CHANNEL_CAPACITY: usize = 4;
@@ -16,16 +17,19 @@ const MIN_SHARED_BYTES: usize = 16 << 10;
 pub type BlockReceiver = async_channel::Receiver<Bytes>;
 
 #[derive(Clone)]
-pub(super) struct ChannelSink(async_channel::Sender<Bytes>);
+pub(super) struct ChannelSink {
+    sender: async_channel::Sender<Bytes>,
+    _reservation: Option<SharedReservation>,
+}
 
 impl ChannelSink {
-    pub(super) fn new() -> (Self, BlockReceiver) {
+    pub(super) fn new(reservation: Option<SharedReservation>) -> (Self, BlockReceiver) {
         let (sender, receiver) = async_channel::bounded(CHANNEL_CAPACITY);
-        (Self(sender), receiver)
+        (Self { sender, _reservation: reservation }, receiver)
     }
 
     pub(super) fn close(&self) {
-        self.0.close();
+        self.sender.close();
     }
 
     pub(super) fn write_records(
@@ -51,7 +55,7 @@ impl ChannelSink {
     fn send_piece(&self, mut piece: Bytes) -> Result<(), SinkError> {
         while !piece.is_empty() {
             let part = piece.split_to(piece.len().min(MAX_PIECE_BYTES));
-            self.0.send_blocking(part).map_err(|_| SinkError::Closed)?;
+            self.sender.send_blocking(part).map_err(|_| SinkError::Closed)?;
         }
         Ok(())
     }

@@ -31,6 +31,7 @@ use self::file::FileSink;
 pub(super) use self::scan::ScanState;
 pub(super) use self::splice::OutputPiece;
 use super::context::{Context, HostError};
+use crate::budget::SharedReservation;
 use crate::output_config::{OutputConfig, OutputError, OutputFault, OutputTarget};
 
 /// Opening it gives a readable descriptor for a standard output that is redirected to a file.
@@ -212,7 +213,12 @@ impl Sink {
 
 /// Creates a sink whose deliveries wait for the receiver, and end early once it is dropped.
 pub fn create_channel_sink() -> (Sink, BlockReceiver) {
-    let (sink, receiver) = ChannelSink::new();
+    create_reserved_sink(None)
+}
+
+/// Like [`create_channel_sink`]. The sink keeps `reservation` until it is removed, and its last delivery has ended.
+pub(crate) fn create_reserved_sink(reservation: Option<SharedReservation>) -> (Sink, BlockReceiver) {
+    let (sink, receiver) = ChannelSink::new(reservation);
     (Sink(SinkKind::Channel(sink)), receiver)
 }
 
