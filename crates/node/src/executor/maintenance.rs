@@ -16,8 +16,9 @@ use cistern_store::StoreError;
 use self::unsaved::UnsavedScrub;
 use super::Report;
 use super::context::Context;
-use super::fork_review::review_retired_fork;
+use crate::clock::read_clocks;
 use crate::directory::has_reader_mark;
+use crate::fork::find_misjudged_fork;
 use crate::pending_copies::{extend_retry_delay, is_retry_due};
 use crate::worker::Worker;
 
@@ -129,6 +130,17 @@ pub(super) fn run_maintenance(context: &Arc<Context>, chain_worker: &Worker, sto
         context.store.check_directory()
     {
         context.send_report(Report::StoreDetached(error));
+    }
+}
+
+/// Halts the node if the clock has stepped back into the trusting period of the stored fork's validators.
+fn review_retired_fork(context: &Arc<Context>, chain_worker: &Worker) {
+    if context.fork_review.record_time(read_clocks(0).unix_ms) {
+        context.spawn_task(chain_worker, |context| {
+            if let Some(fork) = find_misjudged_fork(&*context.genesis.ledger, &context.store) {
+                context.send_report(Report::Halted(fork.record_evidence(&context.store), fork.held_headers));
+            }
+        });
     }
 }
 
