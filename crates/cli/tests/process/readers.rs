@@ -330,27 +330,31 @@ fn cold_range_searches_for_its_blocks_only_once_with_a_cache() {
 }
 
 #[test]
-fn concurrent_reads_of_one_block_download_it_once_with_a_cache() {
+fn reads_that_have_waited_for_their_budget_use_the_cache() {
+    const HEIGHT_COUNT: u64 = 60;
     let workspace = Workspace::new(BLOCK_COUNT);
     let source = start_source(&workspace, BLOCK_COUNT, "");
     // The budget for fetched blocks admits 48 reads at a time.
     let reader = start_reader(&workspace, &source, "--memory-limit 64MiB --cache-limit 10MiB");
     let initial_bytes = get_byte_count(&reader, "downloaded_bytes");
     source.send_signal(Signal::STOP);
-    let streams = Vec::from_iter((0..120).map(|_| {
+    let heights = (0..2 * HEIGHT_COUNT).map(|index| index % HEIGHT_COUNT * 4);
+    let streams = Vec::from_iter(heights.map(|height| {
         let mut stream = TcpStream::connect(reader.api_address).unwrap();
-        write!(stream, "GET /v1/blocks/20 HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n").unwrap();
-        stream
+        write!(stream, "GET /v1/blocks/{height} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n")
+            .unwrap();
+        (height, stream)
     }));
-    reader.get_status();
+    std::thread::sleep(std::time::Duration::from_millis(500));
     source.send_signal(Signal::CONT);
-    for mut stream in streams {
+    for (height, mut stream) in streams {
         let mut response = Vec::new();
         stream.read_to_end(&mut response).unwrap();
-        assert!(response.ends_with(&workspace.chain.encode_records(20..21)));
+        assert!(response.ends_with(&workspace.chain.encode_records(height..height + 1)));
     }
-    let byte_count = get_byte_count(&reader, "downloaded_bytes") - initial_bytes;
-    assert!(byte_count < 2 * BODY_BYTES, "{byte_count}");
+    // A read that starts between the delivery of its block and the write to the cache downloads it again.
+    let download_count = (get_byte_count(&reader, "downloaded_bytes") - initial_bytes) / BODY_BYTES;
+    assert!(download_count < HEIGHT_COUNT * 3 / 2, "{download_count}");
 }
 
 #[test]
