@@ -331,14 +331,15 @@ fn cold_range_searches_for_its_blocks_only_once_with_a_cache() {
 
 #[test]
 fn reads_that_have_waited_for_their_budget_use_the_cache() {
-    const HEIGHT_COUNT: u64 = 60;
+    const HEIGHT_COUNT: u64 = 110;
+    const REPEAT_COUNT: u64 = 24;
     let workspace = Workspace::new(BLOCK_COUNT);
     let source = start_source(&workspace, BLOCK_COUNT, "");
     // The budget for fetched blocks admits 48 reads at a time.
     let reader = start_reader(&workspace, &source, "--memory-limit 64MiB --cache-limit 10MiB");
     let initial_bytes = get_byte_count(&reader, "downloaded_bytes");
     source.send_signal(Signal::STOP);
-    let heights = (0..2 * HEIGHT_COUNT).map(|index| index % HEIGHT_COUNT * 4);
+    let heights = (0..HEIGHT_COUNT).chain(0..REPEAT_COUNT).map(|index| 2 * index);
     let streams = Vec::from_iter(heights.map(|height| {
         let mut stream = TcpStream::connect(reader.api_address).unwrap();
         write!(stream, "GET /v1/blocks/{height} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n")
@@ -354,7 +355,7 @@ fn reads_that_have_waited_for_their_budget_use_the_cache() {
     }
     // A read that starts between the delivery of its block and the write to the cache downloads it again.
     let download_count = (get_byte_count(&reader, "downloaded_bytes") - initial_bytes) / BODY_BYTES;
-    assert!(download_count < HEIGHT_COUNT * 3 / 2, "{download_count}");
+    assert!(download_count < HEIGHT_COUNT + REPEAT_COUNT / 2, "{download_count}");
 }
 
 #[test]
