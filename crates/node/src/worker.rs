@@ -1,11 +1,12 @@
 //! A task queue whose threads start on demand.
 //!
 //! A queue that has no thread and can start none is *starved*. The next idle thread of any other queue then moves to it.
+//! It may be the last one, so it does not end with that queue unless a spare thread exists.
 
 use std::collections::VecDeque;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Once, Weak};
+use std::sync::{Arc, LazyLock, Once, Weak};
 use std::thread::{self, JoinHandle};
 
 use parking_lot::{Condvar, Mutex};
@@ -25,6 +26,8 @@ static QUEUES: Mutex<Vec<Weak<Queue>>> = Mutex::new(Vec::new());
 static STARVED_QUEUES: Mutex<VecDeque<Arc<Queue>>> = Mutex::new(VecDeque::new());
 /// Whether `STARVED_QUEUES` has any, for the threads that hold the lock of their own queue.
 static HAS_STARVED_QUEUE: AtomicBool = AtomicBool::new(false);
+/// It gets no task and is never closed.
+static SPARE_WORKER: LazyLock<Worker> = LazyLock::new(|| Worker::new("spare", 1));
 
 /// Runs tasks on up to `max_thread_count` threads. With one thread, tasks run in the order of their arrival.
 ///
@@ -166,6 +169,7 @@ impl Queue {
     }
 
     fn run_tasks(mut self: Arc<Self>) {
+        let mut has_moved = false;
         loop {
             let mut state = self.state.lock();
             state.idle_count += 1;
@@ -178,18 +182,31 @@ impl Queue {
                 task();
             } else if let Some(queue) = move_current_thread(&self, &mut state) {
                 drop(state);
-                self = queue;
+                (self, has_moved) = (queue, true);
             } else if state.is_closed {
-                return;
+                let Some(index) = state.find_current_thread().filter(|_| has_moved) else { return };
+                let mut spare_state = SPARE_WORKER.queue.state.lock();
+                if !spare_state.threads.is_empty() {
+                    return;
+                }
+                spare_state.threads.push(state.threads.swap_remove(index));
+                drop(state);
+                self = SPARE_WORKER.queue.clone();
             }
         }
     }
 }
 
+impl QueueState {
+    /// Returns `None` after a `join` has taken the handle, and waits for the end of this thread.
+    fn find_current_thread(&self) -> Option<usize> {
+        self.threads.iter().position(|handle| handle.thread().id() == thread::current().id())
+    }
+}
+
 /// Moves the current thread from `source` to the first starved queue, and returns that.
 fn move_current_thread(source_queue: &Arc<Queue>, source: &mut QueueState) -> Option<Arc<Queue>> {
-    // A `join` that has taken the handle waits for the end of this thread.
-    let index = source.threads.iter().position(|handle| handle.thread().id() == thread::current().id())?;
+    let index = source.find_current_thread()?;
     // A thread waits for this lock with that of its own queue, so the holder must not wait for the lock of a queue.
     let mut starved_queues = STARVED_QUEUES.lock();
     let queue = starved_queues.pop_front()?;
@@ -238,6 +255,22 @@ mod tests {
                 indices
                     .clone()
                     .for_each(|index| assert_eq!(receiver.recv_timeout(Duration::from_secs(30)), Ok(index)));
+            }
+        }
+    }
+
+    #[test]
+    fn moved_thread_outlasts_each_worker_that_it_has_served() {
+        let donor = Worker::new("donor", 1);
+        donor.ensure_thread().unwrap();
+        for _ in 0..3 {
+            let (worker, (sender, receiver)) = (create_worker_without_threads(), mpsc::channel());
+            worker.push_task(move || sender.send(()).unwrap());
+            assert_eq!(receiver.recv_timeout(Duration::from_secs(30)), Ok(()));
+            let threads = worker.get_threads();
+            drop(worker);
+            while !threads.is_finished() {
+                thread::yield_now();
             }
         }
     }
