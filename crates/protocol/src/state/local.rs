@@ -23,6 +23,8 @@ pub(crate) struct LocalChain {
     /// The body bytes of all epochs up to and including each index.
     cumulative_bytes: Vec<u64>,
     inventory: Inventory,
+    /// Those of [`Inventory::buffered_heights`] that no queued job discards.
+    pub(crate) kept_buffered_heights: RangeSet<u64>,
     /// The sealed epochs of which every raw body is stored.
     complete_raw_epochs: RangeSet<u64>,
     /// The sealed epochs of which at least one raw body is stored, and as many lost ones as the disk has room for. Those
@@ -46,6 +48,7 @@ impl LocalChain {
             recent_tips: VecDeque::new(),
             epochs: Vec::with_capacity(epochs.len()),
             cumulative_bytes: Vec::with_capacity(epochs.len()),
+            kept_buffered_heights: inventory.buffered_heights.clone(),
             inventory,
             complete_raw_epochs: RangeSet::new(),
             raw_epochs: RangeSet::new(),
@@ -76,6 +79,9 @@ impl LocalChain {
     }
 
     pub(crate) fn set_inventory(&mut self, inventory: Inventory) {
+        let discarded_heights =
+            subtract_ranges(&self.inventory.buffered_heights, &self.kept_buffered_heights);
+        self.kept_buffered_heights = subtract_ranges(&inventory.buffered_heights, &discarded_heights);
         self.inventory = inventory;
         self.index_raw_epochs();
     }
@@ -195,7 +201,7 @@ impl LocalChain {
 
     /// The run of stored or of buffered raw bodies that contains `height`.
     pub(crate) fn find_deliverable_heights(&self, height: u64) -> Option<&Range<u64>> {
-        self.inventory.raw_heights.get(&height).or_else(|| self.inventory.buffered_heights.get(&height))
+        self.inventory.raw_heights.get(&height).or_else(|| self.kept_buffered_heights.get(&height))
     }
 
     pub(crate) fn count_missing_bodies(&self, epoch: u64) -> u64 {

@@ -143,7 +143,7 @@ impl BodyFetcher {
     /// Requests the missing bodies of `needs.raw_epochs` and of the unsealed blocks. `load` is this node's.
     pub(crate) fn poll(
         &mut self,
-        node: &NodeState,
+        node: &mut NodeState,
         peering: &Peering,
         fetcher: &mut Fetcher,
         actions: &mut Actions,
@@ -160,6 +160,7 @@ impl BodyFetcher {
             });
             self.read_buffer.evict_bodies(node, actions, streams);
         }
+        let node = &*node;
         if load != Load::Syncing {
             self.partial_bodies.offer_pieces(node, fetcher, actions, load, &self.read_buffer);
         }

@@ -71,7 +71,7 @@ impl ReadBuffer {
     }
 
     /// Frees the bodies that their streams have delivered, or that have arrived for a closed one.
-    pub(super) fn evict_bodies(&mut self, node: &NodeState, actions: &mut Actions, streams: &Streams) {
+    pub(super) fn evict_bodies(&mut self, node: &mut NodeState, actions: &mut Actions, streams: &Streams) {
         let buffered_heights = &node.local.get_inventory().buffered_heights;
         if self.windows.is_empty() && buffered_heights.is_empty() {
             return;
@@ -81,7 +81,9 @@ impl ReadBuffer {
         self.windows = windows.filter(|(_, window)| !window.is_empty()).collect();
         // A delivery may extend into the window of another stream.
         let used_heights = self.windows.values().cloned().chain(streams.iter_deliveries()).collect();
-        let unused_heights = subtract_ranges(buffered_heights, &used_heights);
+        let kept_heights = &node.local.kept_buffered_heights & &used_heights;
+        let unused_heights = subtract_ranges(buffered_heights, &kept_heights);
+        node.local.kept_buffered_heights = kept_heights;
         if !unused_heights.is_empty() {
             actions.run_job(Job::DiscardBufferedBodies(unused_heights));
         }

@@ -62,6 +62,8 @@ pub struct Network {
     pub behaviors: BTreeMap<ConnectionId, Behavior>,
     pub requests: Vec<Request>,
     pub pruned_epochs: Vec<u64>,
+    /// The stream of each delivery. None ends.
+    pub delivering_streams: Vec<StreamId>,
     /// The number of later prunes that fail.
     pub prune_failure_count: u32,
     pub is_slice_write_failing: bool,
@@ -83,7 +85,7 @@ pub struct Network {
     pub lists_repairs: bool,
     /// How long a check of samples takes.
     pub check_delay: Duration,
-    /// How long a prune waits for its worker.
+    /// How long a prune, or the discard of buffered bodies, waits for its worker.
     pub prune_delay: Duration,
     /// When each check of samples with droplet hashes started.
     pub hashing_times: Vec<Duration>,
@@ -169,6 +171,7 @@ impl Network {
             behaviors: BTreeMap::new(),
             requests: Vec::new(),
             pruned_epochs: Vec::new(),
+            delivering_streams: Vec::new(),
             prune_failure_count: 0,
             is_slice_write_failing: false,
             is_disk_limited: false,
@@ -349,7 +352,9 @@ impl Network {
                     Action::Request { connection, id, request, .. } => {
                         self.answer_request(connection, id, request)
                     }
-                    Action::Run(job @ Job::Prune(_)) if !self.prune_delay.is_zero() => {
+                    Action::Run(job @ (Job::Prune(_) | Job::DiscardBufferedBodies(_)))
+                        if !self.prune_delay.is_zero() =>
+                    {
                         self.delayed_jobs.push((self.elapsed + self.prune_delay, job))
                     }
                     Action::Run(job @ Job::CheckSamples { .. }) if !self.delayed_jobs.is_empty() => {
@@ -599,6 +604,10 @@ impl Network {
             Job::StoreBodies { source, heights, is_buffered: true, .. } => {
                 self.inventory.buffered_heights.insert(heights.clone());
                 Outcome::BodiesStored { source, heights, result: Ok(()) }
+            }
+            Job::Deliver { stream, .. } => {
+                self.delivering_streams.push(stream);
+                return None;
             }
             Job::DiscardBufferedBodies(heights) => {
                 heights.into_iter().for_each(|heights| self.inventory.buffered_heights.remove(heights));

@@ -124,6 +124,21 @@ fn storage_node_keeps_the_unsealed_bodies_of_a_stream_in_memory_until_they_are_d
 }
 
 #[test]
+fn stream_takes_no_buffered_body_whose_discard_is_queued() {
+    let mut network = create_storage_network(2, Role::Storage);
+    network.stored.epochs.pop();
+    network.inventory.slice_epochs = create_set(0..1);
+    network.prune_delay = std::time::Duration::from_secs(3);
+    connect_storage_nodes(network.restart_node()).add_raw_holders(200..201, Honest);
+    network.events.push(Event::StreamOpened { stream: StreamId(1), heights: 2..4 });
+    network.run_for(3).events.push(Event::StreamClosed(StreamId(1)));
+    network.run_for(1).events.push(Event::StreamOpened { stream: StreamId(2), heights: 2..4 });
+    assert_eq!(network.run_for(1).inventory.buffered_heights, create_set(2..4));
+    assert_eq!(network.delivering_streams, [StreamId(1)]);
+    assert_eq!(network.run_for(5).delivering_streams, [StreamId(1), StreamId(2)]);
+}
+
+#[test]
 fn stream_stores_no_body_of_a_saved_epoch_that_one_peer_offers_raw() {
     let epochs = create_set(0..20);
     let inventory = Inventory { slice_epochs: epochs.clone(), saved_epochs: epochs, ..Inventory::default() };
