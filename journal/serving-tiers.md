@@ -83,7 +83,7 @@ their own. While the slots are full, five tiers divide them, and each also gets 
 | History | Other droplets and bodies, metadata and repeated requests | 32 |
 | Spare | Bodies and droplets for a further key at an address, or an address that has lied or timed out, until it has supplied data or its connection is 30 s old. Also those beyond four queued requests, if the client is not syncing and announces that it stores that epoch or body; beyond twelve, [the first four too](thin-uplinks.md). | 1 |
 
-One response of the first two tiers may exceed the slots, so new blocks always have one TCP connection's share. They wait while sockets refuse two others, except beside history if their client is not slow. Reads may, up to a third of the
+One response of the first two tiers may exceed the slots, so new blocks always have one TCP connection's share. They wait while sockets refuse two others, except beside several clients for history if their client is not slow. Reads may, up to a third of the
 responses. The last tier gets more than its share only while the uplink is mostly idle, or serves no other and has served no joiner for 2 s ([measurements](full-uplinks.md)).
 
 - **Shares.** A client group is a public subnet, or one private address. In a tier, it has one share for droplets and bodies, and one for

@@ -62,7 +62,7 @@ their sources. Whether the limit on responses itself lowers the sources' rate wa
   new blocks had about two connections' share. Suppliers got eight ninths of that. A follower that lags supplies nothing, so it shared the rest with the stallers, and depended on its introduced holders.
 - **Why the simulator missed it:** its sockets take a piece of 64 KiB at once, as Linux does under the default memory limit. A connection of the testnet buffers 64 KiB, which a piece and its proof exceed.
   On real sockets the cap thus applies to blocks of over 4 MiB, whose pieces are larger, and under a low memory limit.
-- **Fix:** while history is under way, pieces that take a slot neither wait for the cap nor count toward it. Clients whose last response took over 1 s, and twice as long as a typical one, keep their cap of two.
+- **Fix:** while several clients request history, pieces that take a slot neither wait for the cap nor count toward it. Clients whose last response took over 1 s, and twice as long as a typical one, keep their cap of two.
 - **Cost:** a dialable holder's uplink carries more new blocks and less history, and an undialable one's the reverse.
 - **Test:** `pieces_that_exceed_a_socket_buffer_keep_their_share_beside_history`. Followers got 5 to 26% of an uplink of 1 to 10 MB/s with pieces of 96 KiB, and now get about half.
 
@@ -82,3 +82,5 @@ At fbac5cc6, idle undialable uplinks made up for the cap. The capped rate was 5 
 
 **No cap for slow clients either** was tried. Their pieces then held the slots, and a fast follower waited 3.5 s in `slow_newcomers_and_a_fast_follower_are_all_served`.
 **A fixed threshold of 1 s** for slow clients left pieces of 256 KiB with 12 to 38%, since a full uplink makes every client that slow. The two rows above had that threshold.
+**No cap beside a single client for history** was landed first. Two connections have their share there anyway, and the shift in timing failed stall seed 302: a follower's first source and three draws, 6 s apart, delivered
+nothing, so it verified nothing for 30.3 s against a limit of 30. An honest source then took 0.4 s. The narrower rule passes that seed, but such a run of draws [remains possible](draws_pick_drippers_in_a_row.md).

@@ -337,18 +337,19 @@ impl Responses {
     /// Returns a test of whether a client with a given drain time gets a piece or a small new body. These wait only
     /// while TCP refuses their bytes.
     ///
-    /// Beside history, those that take a slot neither wait nor count, unless their client is slow. History would get the slots
-    /// that they leave, whatever the shares of the tiers (`journal/bugs/unbounded_slots_starve_followers.md`).
+    /// If `has_several_bulk_clients`, those that take a slot neither wait nor count, unless their client is slow. History would
+    /// get the slots that they leave, whatever the shares of the tiers (`journal/bugs/unbounded_slots_starve_followers.md`).
+    /// Beside one such client, `MAX_UNSENT_RELAY_COUNT` connections have most of the uplink.
     pub(super) fn create_relay_capacity_test(
         &self,
         now: Duration,
+        has_several_bulk_clients: bool,
     ) -> impl Fn(&ClassifiedRequest, Duration) -> bool + use<> {
         let get_index = |drain_time| usize::from(drain_time > RELAY_STALL_TIMEOUT);
-        let is_sending_history = self.iter_bulk_clients().next().is_some();
         // A full uplink lengthens every response, and that makes no client slow.
         let max_drain_time = RELAY_STALL_TIMEOUT.max(2 * self.typical_duration.unwrap_or_default());
         let is_exempt = move |request: &ClassifiedRequest, drain_time| {
-            is_sending_history && request.tier.is_some() && drain_time <= max_drain_time
+            has_several_bulk_clients && request.tier.is_some() && drain_time <= max_drain_time
         };
         let mut blocked_counts = [0; 2];
         for (_, Response { classified, started_at, client_drain_time, .. }) in self.iter_unsent() {
