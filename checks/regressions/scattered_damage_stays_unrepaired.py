@@ -1,7 +1,7 @@
 """Nodes fetch damaged bodies again by themselves, also if no single peer has all that one lacks (P19).
 
-Three nodes of a network that cannot save hold an epoch raw. Each has two of the same three bodies damaged, so every body
-has an intact copy. With CISTERN_CONTROL=1 the third node has no damage.
+Three nodes of a network that cannot save hold an epoch raw. Each has two of the same three bodies damaged, so every
+body has an intact copy. With CISTERN_CONTROL=1 the third node has no damage.
 """
 
 from harness import Chain, Node, Verdict, find_content, flip_bit, run_check, start_network, use_tmpfs, wait_until

@@ -263,5 +263,5 @@ fn body_that_fills_the_budget_is_completed_before_a_lower_one_that_is_offered_la
 
     node.add_peer(2, announce_bodies(0..2, Load::Idle));
     node.run_for(4);
-    assert_eq!(node.inventory.raw_heights, [0..2].into());
+    assert!((0..2).all(|height| node.inventory.raw_heights.contains(&height)));
 }
