@@ -22,7 +22,7 @@ must rest on no manifest key. [Drains](drain.md) have their own entry. The answe
 - **Liars that pass a challenge**, [whole droplet](bugs/verify_counts_stalling_holders.md) included, count toward the 40%. So does a holder that denies having copied its slice.
 - **Validators' manifests are trusted**, as their headers are. A copy under one is sampled like an encoded slice, so a quorum that signs a false manifest can still cause a loss.
 - **Unverified claims can outweigh duplicate ids** beyond the first 100, and a forged copy is such a claim. The [loss bound](../docs/durability.md#loss-bound) counts false announcements toward the 40%.
-- **`saved_height` [misses a loss that spares the node's own peers](bugs/saved_height_outlives_holders.md#what-remains)** until an audit. Marks that release 0.3.0 stored for forged copies stay until then.
+- **`saved_height` [misses a loss of under a fifth](bugs/saved_height_outlives_holders.md#what-remains)** until an audit. Marks that release 0.3.0 stored for forged copies stay until then.
 - **After a fork,** [nodes of the abandoned branch](bugs/abandoned_holders_count.md) count for `verify` if that branch is the longer one and the genesis file lacks the pin.
 - **Full nodes of 0.3.0 still prune on forged copies.** Upgraded ones keep the epoch, and offer it raw.
 

@@ -28,6 +28,11 @@ The height still outlived its holders until the next audit, about every six hour
 
 ### What remains
 
-A node learns of a departure only from a packet that it exchanges with that holder, or from a peer's unproven word. If a loss spares the holders that it talks to, it sees exactly what it sees without the loss,
-so only more dials could help. A random loss of 57%, which ends rebuilds, spares four in five of 10 peers with a probability of 0.3%; a chosen loss can always spare them.
-`saved_height_falls_after_a_loss_that_spares_the_dialed_holders` is expected to fail.
+A loss that spared the node's peers was first left open, since only more dials can show it. But a node already dials one random address a minute to rotate its peers. Those
+failures were too few beside its 10 connected holders. Each loss now causes dials to two further random holders, until a recount is due. If over half have left, those
+multiply, and reach a fifth within a few timeouts. Among stable holders they cost nothing.
+
+`saved_height_falls_after_a_loss_that_spares_the_dialed_holders` tests it. As an expected failure its dials never ended, which no transport does; they now fail after 5 s, and it
+still failed before the fix.
+
+It remains a sample. It takes longer the smaller the loss is, and a loss of under a fifth shows only in the next audit, as do holders that answer a dial but have lost their data.

@@ -16,7 +16,7 @@ rebuilt. But the operator had only 14% left to lose instead of 40%, and nothing 
 
 No challenge can exclude a liar that serves until the deletion and stops then. That one counts toward the 40%, whatever is asked. What a challenge can
 ensure is that it counts no holder that serves no droplets. One that
-[withholds only some epochs](one_delivery_covers_withheld_epoch.md) still counts.
+[withholds only some epochs](one_delivery_covers_withheld_epoch.md) needs a further check.
 
 ## Options
 

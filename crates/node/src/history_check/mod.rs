@@ -6,7 +6,7 @@
 //! | The epoch's manifest | [`check_network`] | 1.7 KB from each holder |
 //! | The headers, by an audit | [`check_network`], where the manifest gives no proof | A third of the epoch |
 //!
-//! In the second, each holder also sends one whole droplet every 10 minutes.
+//! In the second, each holder also sends a whole droplet of each epoch, or of a random subset if that exceeds 8 GiB.
 
 mod archive;
 mod branches;

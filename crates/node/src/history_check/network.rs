@@ -91,6 +91,7 @@ async fn challenge_epochs(
     tracker.extend_epochs(config.epochs.end, &store);
     let epochs = tracker.get_epochs();
     let mut challenger = Challenger::new(node, &store)?;
+    challenger.protocol.limit_archived_deliveries(epochs.end - epochs.start);
     let manifest_epochs = &store.get_manifest_epochs() | &store.get_key_manifest_epochs();
     for run in RangeSet::overlapping(&manifest_epochs, &epochs) {
         let end_epoch = run.end.min(epochs.end);

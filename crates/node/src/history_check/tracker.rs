@@ -16,9 +16,9 @@ use crate::clock::read_clocks;
 
 /// A [`CheckRecord`] in postcard, in the directory of the headers.
 const RECORD_FILE_NAME: &str = "unfinished-check";
-/// The first byte of a record. Proofs of earlier versions counted forged copies, or one droplet for all epochs of an archive,
+/// The first byte of a record. Proofs of earlier versions counted forged copies, or one droplet for all epochs,
 /// or do not name their pin.
-const RECORD_VERSION: u8 = 4;
+const RECORD_VERSION: u8 = 5;
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 /// Older proofs say too little about today's holders, of which 5% leave each day.
 const MAX_RECORD_AGE_MS: u64 = 86_400_000;

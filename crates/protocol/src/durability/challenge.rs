@@ -5,8 +5,8 @@
 //! any single bit although its holder is honest, so its holder must also send the true hashes of all its droplets.
 //! Every holder must also have [delivered](super::deliveries) a whole droplet.
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cistern_code::{Buffer, DropletId, DropletSample, SLICE_DROPLET_COUNT, SliceId};
@@ -47,15 +47,15 @@ pub(super) struct Challenge {
     pub checked_at: Duration,
     /// The holders whose sample is correct.
     confirmed: VerifiedHolders,
-    /// The holders that have sent a correct droplet of this epoch. It is `None` if one of any epoch counts.
-    pub own_deliveries: Option<BTreeSet<PeerKey>>,
+    /// Whether only a droplet of this epoch is a delivery.
+    pub needs_own_deliveries: bool,
 }
 
 impl Challenge {
     pub(super) fn new(now: Duration, epoch: u64, needs_own_deliveries: bool) -> Self {
         Self {
             epoch,
-            own_deliveries: needs_own_deliveries.then(BTreeSet::new),
+            needs_own_deliveries,
             started_at: now,
             expires_at: now + CHALLENGE_TIMEOUT,
             checked_at: now,
@@ -85,15 +85,12 @@ impl Challenge {
     }
 
     pub(super) fn has_delivery(&self, node: &NodeState, key: PeerKey) -> bool {
-        match &self.own_deliveries {
-            Some(keys) => keys.contains(&key),
-            None => node.proofs.has_delivery(key, self.started_at),
-        }
+        node.proofs.has_delivery(self.get_delivery_scope(), key, self.started_at)
     }
 
     /// The challenges with the same scope share one delivery of each holder.
     pub(super) fn get_delivery_scope(&self) -> Option<u64> {
-        self.own_deliveries.as_ref().map(|_| self.epoch)
+        self.needs_own_deliveries.then_some(self.epoch)
     }
 
     /// The droplet of which the peer with `source` and `key` has sent a sample that may count.

@@ -1,8 +1,8 @@
 //! One whole droplet from each holder that a proof counts. See `journal/bugs/verify_counts_stalling_holders.md`.
 //!
 //! A sample shows that a holder has its slice, but no rebuild sends that request. So a holder also has to answer the one
-//! that a rebuild sends. That costs a thousand samples, so one such *delivery* counts for the challenges of all epochs.
-//! Only the check of an archive, whose deletion nothing can undo, asks for one of each epoch.
+//! that a rebuild sends. That costs a thousand samples, so a challenge shares one such *delivery* with the others, unless
+//! its epoch [needs its own](super::delivery_scopes).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -100,7 +100,8 @@ impl Deliveries {
         let timeout = self.durations.get_timeout(elapsed).max(MIN_TRANSFER_TIMEOUT);
         let (mut transfer_count, mut due_requests) = (0, Vec::new());
         (self.awaited_connections, self.is_buffer_full) = Default::default();
-        let challenges = Vec::from_iter(challenges);
+        let mut challenges = Vec::from_iter(challenges);
+        challenges.sort_by_key(|challenge| challenge.get_delivery_scope());
         let groups =
             challenges.chunk_by(|left, right| left.get_delivery_scope() == right.get_delivery_scope());
         for (group, (source, peer)) in

@@ -7,6 +7,7 @@ pub mod coverage;
 mod decoded;
 mod deferral;
 mod deliveries;
+mod delivery_scopes;
 mod drain;
 mod postponement;
 mod pruning;

@@ -12,6 +12,7 @@ use super::challenge::{CHALLENGE_TIMEOUT, Challenge};
 use super::decoded::DecodedEpoch;
 use super::deferral::Deferral;
 use super::deliveries::Deliveries;
+use super::delivery_scopes::{DeliveryScopes, count_concurrent_epochs};
 use super::tour::HolderTour;
 use crate::fetch::{Peer, PendingRequest, Requester};
 use crate::peers::{Peering, TourProgress, VisitState};
@@ -33,8 +34,6 @@ use crate::wire::message::{MAX_NEW_BLOCK_COUNT, MAX_OUTSTANDING_REQUESTS, Reques
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The samples that a holder queues at once.
 const MAX_CHALLENGE_COUNT: usize = MAX_OUTSTANDING_REQUESTS as usize;
-/// Bounds the droplets of the concurrent challenges that need their own, so that a slow link can fetch them before they expire.
-const MAX_OWN_DELIVERY_BYTES: u64 = 128 << 20;
 /// How long samples wait for those of slower holders. Each check reads the whole raw epoch.
 const SAMPLE_BATCH_DELAY: Duration = Duration::from_secs(2);
 
@@ -47,7 +46,7 @@ pub const SUBNET_CAP_CAUSE: &str = "peers claim enough slices, but in too few su
 pub struct ChallengeProgress {
     /// Those that connected and visited peers announce.
     pub claimed_slice_count: u32,
-    /// Those of which a dialable holder sent a correct sample, and a whole droplet of any epoch. None is asked
+    /// Those of which a dialable holder sent a correct sample, and a whole droplet. None is asked
     /// while too few holders are known.
     pub confirmed_slice_count: u32,
     /// Those that save the epoch, given the duplicates among its holders.
@@ -60,6 +59,7 @@ pub struct ChallengeProgress {
 pub(crate) struct Saver {
     challenges: BTreeMap<u64, Challenge>,
     deliveries: Deliveries,
+    scopes: DeliveryScopes,
     /// The epochs for which a job runs. No challenge of theirs starts or expires meanwhile.
     running_epochs: BTreeSet<u64>,
     /// The epoch and the start of the one job that encodes and hashes whole slices. No challenge expires meanwhile.
@@ -90,6 +90,10 @@ impl Saver {
         self.challenges.retain(|epoch, _| epochs.contains(epoch));
         (self.first_archived_epoch, self.poll_at) = (epochs.start, Duration::ZERO);
         self.archived_epochs = Some(epochs.collect());
+    }
+
+    pub(crate) fn limit_deliveries(&mut self, epoch_count: u64) {
+        self.scopes.checked_epoch_count = epoch_count;
     }
 
     /// Discards all samples, and visits the holders again.
@@ -336,14 +340,14 @@ impl Saver {
                 blame_false_droplet(node, peering, fetcher, actions, (source, epoch), None, reason);
             }
         }
-        let own_deliveries =
-            self.challenges.get_mut(&epoch).and_then(|challenge| challenge.own_deliveries.as_mut());
-        own_deliveries.into_iter().for_each(|keys| keys.extend(&honest_senders));
+        if self.challenges[&epoch].needs_own_deliveries {
+            node.proofs.record_deliveries(node.now.monotonic, Some(epoch), honest_senders.iter().copied());
+        }
         // Those droplets may complete the proofs of the other epochs too.
         let epochs =
             self.challenges.keys().copied().filter(|&other| other == epoch || !honest_senders.is_empty());
         let epochs = Vec::from_iter(epochs.filter(|epoch| !self.running_epochs.contains(epoch)));
-        node.proofs.record_deliveries(node.now.monotonic, honest_senders.into_iter());
+        node.proofs.record_deliveries(node.now.monotonic, None, honest_senders.into_iter());
         epochs.into_iter().for_each(|epoch| self.prove_epoch(node, peering, fetcher, actions, epoch));
     }
 
@@ -363,7 +367,11 @@ impl Saver {
         if record_holders(node, actions, epoch, &holders) {
             self.tour.iter_mut().for_each(HolderTour::record_success);
             self.challenges.remove(&epoch);
-            self.archived_epochs.iter_mut().for_each(|epochs| _ = epochs.remove(&epoch));
+            self.scopes.failed_epochs.remove(&epoch);
+            if let Some(epochs) = &mut self.archived_epochs {
+                epochs.remove(&epoch);
+                node.proofs.remove_deliveries(epoch);
+            }
             node.proofs.has_failed = false;
         }
     }
@@ -549,7 +557,10 @@ impl Saver {
         let is_expired = |epoch: &u64, challenge: &mut Challenge| {
             challenge.has_expired(now) && self.hashing_job.is_none() && !self.running_epochs.contains(epoch)
         };
-        if let Some((epoch, _)) = self.challenges.extract_if(.., is_expired).last()
+        let expired = self.challenges.extract_if(.., is_expired).inspect(|(epoch, challenge)| {
+            self.scopes.failed_epochs.extend(challenge.needs_own_deliveries.then_some(epoch))
+        });
+        if let Some((epoch, _)) = expired.last()
             && let Some(tour) = &mut self.tour
         {
             tour.record_failure(node, peering, fetcher, epoch);
@@ -563,18 +574,15 @@ impl Saver {
         &mut self,
         node: &mut NodeState,
         peering: &mut Peering,
-        fetcher: &Fetcher,
+        fetcher: &mut Fetcher,
         actions: &mut Actions,
         tour: &mut HolderTour,
         mut epochs: Vec<u64>,
     ) {
         let (now, rule) = (node.get_time(), node.config.get_saved_rule());
         epochs.retain(|epoch| !self.running_epochs.contains(epoch));
-        // A reader has no archive to delete.
-        let needs_own_deliveries = self.archived_epochs.is_some() && node.config.role != Role::Reader;
-        let max_count = if needs_own_deliveries { count_delivery_epochs(node) } else { MAX_CHALLENGE_COUNT };
-        epochs.truncate(max_count.saturating_sub(self.challenges.len()));
-        let mut last_epoch = None;
+        epochs.truncate(MAX_CHALLENGE_COUNT.saturating_sub(self.challenges.len()));
+        let (mut last_epoch, mut stride) = (None, None);
         for epoch in epochs {
             self.next_epoch = epoch + 1;
             let mut holders = tour.list_holders(node, peering, fetcher, epoch, &VerifiedHolders::new());
@@ -590,6 +598,22 @@ impl Saver {
                 node.proofs.has_failed |= !tour.is_advancing && peering.has_finished_discovery();
                 break;
             }
+            let stride = *stride.get_or_insert_with(|| match self.archived_epochs {
+                Some(_) => self.scopes.compute_check_stride(&rule.coding),
+                None => DeliveryScopes::compute_raw_stride(
+                    &rule.coding,
+                    iter_unproven_epochs(node, peering, fetcher),
+                ),
+            });
+            // The droplets of the holders have just sufficed to rebuild a decoded epoch.
+            let needs_own_deliveries = !self.decoded_epochs.contains_key(&epoch)
+                && self.scopes.needs_own_deliveries(&mut fetcher.rng, epoch, stride);
+            let own_count =
+                self.challenges.values().filter(|challenge| challenge.needs_own_deliveries).count();
+            if needs_own_deliveries && own_count >= count_concurrent_epochs(&rule.coding) {
+                self.next_epoch = epoch;
+                break;
+            }
             self.running_epochs.insert(epoch);
             actions.run_job(Job::LoadSymbolSize(epoch));
             self.challenges.insert(epoch, Challenge::new(now, epoch, needs_own_deliveries));
@@ -601,14 +625,6 @@ impl Saver {
             tour.request_restart(now, peering, last_epoch);
         }
     }
-}
-
-/// The most concurrent challenges if each needs its own deliveries.
-fn count_delivery_epochs(node: &NodeState) -> usize {
-    let coding = &node.config.coding;
-    let delivery_bytes =
-        coding.epoch_bytes / u64::from(coding.symbol_count) * u64::from(coding.min_saved_slices);
-    ((MAX_OWN_DELIVERY_BYTES / delivery_bytes.max(1)) as usize).clamp(1, MAX_CHALLENGE_COUNT)
 }
 
 /// The raw epochs whose slice is stored, and that need a proof now.

@@ -59,6 +59,8 @@ pub(super) struct Connection {
     pub is_visit: bool,
     /// Whether it was dialed to a named successor of a drain.
     pub is_successor: bool,
+    /// See `Peering::has_replaced_holder`.
+    pub has_replaced_holder: bool,
     pub queries: QueryState,
     pub introductions: IntroductionState,
     pub standing: StandingState,
@@ -107,6 +109,7 @@ impl Connection {
             is_copy_peer: false,
             is_visit: false,
             is_successor: false,
+            has_replaced_holder: false,
             queries: QueryState::new(now),
             introductions: IntroductionState::new(now),
             standing: StandingState::default(),

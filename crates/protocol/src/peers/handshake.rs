@@ -228,6 +228,7 @@ impl Peering {
         if !is_outbound && !is_introduced {
             self.book.note_inbound_peer(address);
         }
+        self.review_replaced_holder(now, id, hello.record.as_ref());
         self.accept_own_record(now, id, hello.record);
         self.reachability.note_observed_ip(hello.observed_ip);
         self.send_own_evidence(id, actions);

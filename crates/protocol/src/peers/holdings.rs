@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 
-use super::Peering;
 use super::entry::{Entry, Source};
+use super::{PeerInfo, Peering};
 use crate::wire::ids::{ConnectionId, Now, PeerKey};
 use crate::wire::peering_message::{TEMPORARY_PEER_FLAG, TEMPORARY_PEERS_CAPABILITY};
 use crate::wire::record::PeerRecord;
@@ -61,6 +61,37 @@ impl Peering {
             .is_some_and(|entry| self.describe_reached_peer(now.monotonic, entry, 0).is_some())
     }
 
+    /// Compares the hello on connection `id`, which has `record`, with the node that the last dial has reached at that address.
+    pub(super) fn review_replaced_holder(
+        &mut self,
+        now: Duration,
+        id: ConnectionId,
+        record: Option<&PeerRecord>,
+    ) {
+        let Some(PeerInfo { key, slice, address, is_outbound, .. }) =
+            self.connections.get(id).map(|found| &found.info)
+        else {
+            return;
+        };
+        let listen_address = match is_outbound {
+            true => Some(*address),
+            false => record.map(|record| record.address).filter(|claimed| claimed.ip() == address.ip()),
+        };
+        let is_replaced = (listen_address.and_then(|address| self.book.get(address)))
+            .and_then(|entry| self.describe_reached_peer(now, entry, 0))
+            .is_some_and(|peer| {
+                self.is_temporary(id) || (peer.record.key, peer.record.slice) != (*key, *slice)
+            });
+        if let Some(connection) = self.connections.get_mut(id) {
+            connection.has_replaced_holder = is_replaced;
+        }
+    }
+
+    /// Whether the hello on connection `id` has shown that a dialable node now is temporary, or has another key or slice.
+    pub(crate) fn has_replaced_holder(&self, id: ConnectionId) -> bool {
+        self.connections.get(id).is_some_and(|connection| connection.has_replaced_holder)
+    }
+
     /// The peers that are or may be holders of `epoch`, and that no announcement on a connection describes.
     pub(crate) fn iter_reached_peers(&self, now: Now, epoch: u64) -> impl Iterator<Item = ReachedPeer<'_>> {
         self.book.iter().filter_map(move |(address, entry)| {
@@ -74,14 +105,29 @@ impl Peering {
             return;
         }
         self.next_confirmation_at = now.monotonic + CONFIRMATION_INTERVAL;
+        self.dial_reached_peers(now, epoch, CONFIRMATION_DIAL_COUNT, |peer| !peer.is_confirmed);
+    }
+
+    /// Dials up to `max_count` random ones of those, to see whether they have left.
+    pub(crate) fn probe_holders(&mut self, now: Now, max_count: usize) {
+        let count = max_count.min(self.count_free_sockets(now.monotonic));
+        self.dial_reached_peers(now, 0, count, |_| true);
+    }
+
+    fn dial_reached_peers(
+        &mut self,
+        now: Now,
+        epoch: u64,
+        count: usize,
+        is_selected: impl Fn(&ReachedPeer) -> bool,
+    ) {
         let addresses = (self.iter_reached_peers(now, epoch))
-            .filter(|peer| !peer.is_confirmed && self.connections.find_joined(peer.record.key).is_none())
+            .filter(|peer| is_selected(peer) && self.connections.find_joined(peer.record.key).is_none())
             .map(|peer| peer.record.address)
             .filter(|&address| {
                 self.book.get(address).is_some_and(|entry| entry.get_next_dial_time(false) <= now.monotonic)
             });
-        for address in Vec::from_iter(addresses).into_iter().sample(&mut self.random, CONFIRMATION_DIAL_COUNT)
-        {
+        for address in Vec::from_iter(addresses).into_iter().sample(&mut self.random, count) {
             self.dialer.queue_dial(address, CONFIRMATION_DIAL_COUNT);
         }
     }

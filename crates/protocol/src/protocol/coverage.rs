@@ -32,6 +32,12 @@ impl Protocol {
         self.schedule.invalidate_needs();
     }
 
+    /// Bounds the download of a check of `epoch_count` epochs that releases no archive. If a whole droplet of each from each
+    /// holder exceeds a budget, [`Self::challenge_archived_epochs`] asks for those only of a random subset.
+    pub fn limit_archived_deliveries(&mut self, epoch_count: u64) {
+        self.saver.limit_deliveries(epoch_count);
+    }
+
     /// How far the challenge of the first archived or raw epoch that needs a proof has come.
     pub fn get_challenge_progress(&self) -> ChallengeProgress {
         self.saver.get_progress(&self.node, &self.peering, &self.fetcher)

@@ -59,15 +59,16 @@ impl Protocol {
                 peering.handle_introduced_opened(now, connection, key, address, actions)
             }
             Event::DialFailed { address, kind, cause } => {
-                if peering.has_reached_node(now, address) {
-                    self.coverage.departures.record_loss(node, fetcher);
+                let is_loss = peering.has_reached_node(now, address);
+                peering.handle_dial_failed(now, address, kind, cause);
+                if is_loss {
+                    self.coverage.record_loss(node, peering, fetcher, actions);
                     self.coverage.departures.record_sample(now.monotonic);
                 }
-                peering.handle_dial_failed(now, address, kind, cause)
             }
             Event::Disconnected(connection) => {
                 if fetcher.peers.get(connection).is_some_and(|peer| peer.is_dialed_holder()) {
-                    self.coverage.departures.record_loss(node, fetcher);
+                    self.coverage.record_loss(node, peering, fetcher, actions);
                 }
                 peering.handle_disconnected(now, connection)
             }
@@ -150,6 +151,10 @@ impl Protocol {
                             peering.has_capability(connection, crate::peers::POOLED_DROPLETS_CAPABILITY);
                         peer.has_storage_role =
                             peering.has_capability(connection, crate::peers::STORAGE_ROLE_FLAG);
+                    }
+                    if peering.has_replaced_holder(connection) {
+                        self.coverage.record_loss(node, peering, fetcher, actions);
+                        self.coverage.departures.record_sample(node.get_time());
                     }
                     self.announcer.handle_joined(node, peering, fetcher, actions, connection);
                 }

@@ -249,7 +249,7 @@ pub(crate) fn record_rebuild_deliveries(
     sources: &[(ConnectionId, DropletId)],
 ) {
     let senders = iter_samples(sources).filter_map(|&(connection, _)| fetcher.peers.get(connection));
-    node.proofs.record_deliveries(node.now.monotonic, senders.map(|peer| peer.info.key));
+    node.proofs.record_deliveries(node.now.monotonic, None, senders.map(|peer| peer.info.key));
 }
 
 /// Takes the verified droplets of a complete rebuild of `epoch` as evidence. A rebuild can take hours, so only

@@ -63,8 +63,8 @@ pub(crate) struct Proofs {
     /// Whether the last challenge ended without a proof, or found too few holders to start.
     pub(crate) has_failed: bool,
     drain_evidence: Option<DrainEvidence>,
-    /// When each holder last sent a whole, correct droplet.
-    delivery_times: BTreeMap<PeerKey, Duration>,
+    /// When each holder last sent a whole, correct droplet: of an epoch that needs its own, and under `None` of any.
+    delivery_times: BTreeMap<Option<u64>, BTreeMap<PeerKey, Duration>>,
 }
 
 impl Proofs {
@@ -72,17 +72,34 @@ impl Proofs {
         self.proofs.insert(proof.get_epoch(), (proof, now + PROOF_LIFETIME));
     }
 
-    pub(crate) fn record_deliveries(&mut self, now: Duration, keys: impl Iterator<Item = PeerKey>) {
-        let previous_count = self.delivery_times.len();
-        self.delivery_times.extend(keys.map(|key| (key, now)));
-        if self.delivery_times.len() > previous_count {
-            self.delivery_times.retain(|_, time| now <= *time + DELIVERY_LIFETIME + MAX_CHALLENGE_DURATION);
+    pub(crate) fn record_deliveries(
+        &mut self,
+        now: Duration,
+        scope: Option<u64>,
+        keys: impl Iterator<Item = PeerKey>,
+    ) {
+        let is_recent = |time: &Duration| now <= *time + DELIVERY_LIFETIME + MAX_CHALLENGE_DURATION;
+        if !self.delivery_times.contains_key(&scope) {
+            self.delivery_times.retain(|_, times| times.values().any(is_recent));
+        }
+        let times = self.delivery_times.entry(scope).or_default();
+        let previous_count = times.len();
+        times.extend(keys.map(|key| (key, now)));
+        if times.len() > previous_count {
+            times.retain(|_, time| is_recent(time));
         }
     }
 
-    /// Whether the owner of `key` has sent a whole droplet that counts for a challenge which began at `started_at`.
-    pub(crate) fn has_delivery(&self, key: PeerKey, started_at: Duration) -> bool {
-        self.delivery_times.get(&key).is_some_and(|&time| started_at <= time + DELIVERY_LIFETIME)
+    pub(crate) fn remove_deliveries(&mut self, epoch: u64) {
+        self.delivery_times.remove(&Some(epoch));
+    }
+
+    /// Whether the owner of `key` has sent a whole droplet that counts for a challenge which has `scope` and began at `started_at`.
+    pub(crate) fn has_delivery(&self, scope: Option<u64>, key: PeerKey, started_at: Duration) -> bool {
+        self.delivery_times
+            .get(&scope)
+            .and_then(|times| times.get(&key))
+            .is_some_and(|&time| started_at <= time + DELIVERY_LIFETIME)
     }
 
     /// Notes a proof for a running drain, also if the node has no raw body of `epoch`.

@@ -103,6 +103,11 @@ struct Candidate {
 }
 
 impl Candidate {
+    /// How it counts once it has passed. It may have begun to leave since.
+    fn get_passed_response(&self) -> Response {
+        if self.seen_at.is_some() { Response::Verified } else { Response::Unconfirmed }
+    }
+
     /// Whether its droplet is on time, arriving or being verified, within `timeout` of the request.
     fn has_live_attempt(&self, node: &NodeState, fetcher: &Fetcher, timeout: Duration) -> bool {
         let is_live =
@@ -273,7 +278,7 @@ impl Audit {
         let coding = &node.config.coding;
         let target_count = get_audit_target_count(coding);
         self.passed_slices.len() >= target_count as usize
-            && self.count_holders(node, peering, fetcher, |_| Response::Verified).0.iter().all(
+            && self.count_holders(node, peering, fetcher, Candidate::get_passed_response).0.iter().all(
                 |(_, tally)| {
                     tally.verified_count >= target_count && tally.get_verdict(coding) == Verdict::Saved
                 },
@@ -577,7 +582,7 @@ impl Audit {
     }
 
     pub(super) fn summarize(&self, node: &NodeState, peering: &Peering, fetcher: &Fetcher) -> AuditResult {
-        let (tallies, holders) = self.count_holders(node, peering, fetcher, |_| Response::Verified);
+        let (tallies, holders) = self.count_holders(node, peering, fetcher, Candidate::get_passed_response);
         let holders: Vec<LiveHolder> = holders.into_iter().cloned().collect();
         let count_candidates = |predicate: &dyn Fn(&Candidate) -> bool| {
             self.candidates.iter().filter(|candidate| predicate(candidate)).count() as u32

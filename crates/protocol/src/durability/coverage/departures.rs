@@ -1,7 +1,7 @@
 //! Notices between audits that many holders have left. See `journal/bugs/saved_height_outlives_holders.md`.
 //!
-//! The node's own dials sample the holders. If many of those fail, a *recount* dials the holders as a census does. An outage
-//! of the local link looks the same, so its result only limits `saved_height`, and raises no alarm.
+//! The node's own dials sample the holders, and each failure causes further ones. If many fail, a *recount* dials the holders
+//! as a census does. An outage of the local link looks the same, so its result only limits `saved_height`, and raises no alarm.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -10,6 +10,8 @@ use rand::{Rng, RngExt};
 use rangemap::RangeSet;
 
 use super::estimate::list_retained_epochs;
+use super::stored_alarm::StoredAlarm;
+use crate::peers::Peering;
 use crate::ranges::subtract_ranges;
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
@@ -20,6 +22,10 @@ const SAMPLES_PER_LOSS: usize = 5;
 const SAMPLE_PERIOD: Duration = Duration::from_mins(10);
 /// It outlasts restarts, spreads the dials of all nodes, and bounds those that liars cause by disconnecting.
 const RECOUNT_DELAYS: Range<Duration> = Duration::from_mins(3)..Duration::from_mins(8);
+/// The least delay of a recount after a restart, in which the node finds peers.
+const MIN_RESTART_DELAY: Duration = Duration::from_secs(20);
+/// The holders that are dialed after each loss. If over half have left, those dials multiply until a recount is due.
+const PROBES_PER_LOSS: usize = 2;
 
 #[derive(Debug, Default)]
 pub(crate) struct Departures {
@@ -27,7 +33,8 @@ pub(crate) struct Departures {
     /// The dialed holders that have no connection any more, and those of them that the node has not closed itself.
     sample_count: usize,
     loss_count: usize,
-    recount_at: Option<Duration>,
+    /// When the next recount is due, and that time in Unix milliseconds, which outlasts a restart.
+    recount_at: Option<(Duration, u64)>,
     /// The recounts in a row that have found too few holders. Each doubles the delay of the next.
     failure_count: u32,
     /// The epochs for which the last of them has.
@@ -35,11 +42,16 @@ pub(crate) struct Departures {
 }
 
 impl Departures {
-    /// Takes the `unclaimed_epochs` of the last recount before a restart.
-    pub(super) fn new(node: &NodeState, rng: &mut impl Rng, unclaimed_epochs: &[Range<u64>]) -> Self {
-        let unclaimed_epochs = unclaimed_epochs.iter().filter(|epochs| !epochs.is_empty()).cloned().collect();
+    /// Takes the result of the last recount before a restart, and the time of the next, from `alarm`.
+    pub(super) fn new(node: &NodeState, rng: &mut impl Rng, alarm: Option<&StoredAlarm>) -> Self {
+        let Some(alarm) = alarm else { return Self::default() };
+        let unclaimed_epochs =
+            alarm.unclaimed_epochs.iter().filter(|epochs| !epochs.is_empty()).cloned().collect();
         let mut departures = Self { unclaimed_epochs, ..Self::default() };
-        if !departures.unclaimed_epochs.is_empty() {
+        if let Some(unix_ms) = alarm.recount_unix_ms {
+            let delay = Duration::from_millis(unix_ms.saturating_sub(node.now.unix_ms));
+            departures.set_recount_delay(node, delay.clamp(MIN_RESTART_DELAY, RECOUNT_DELAYS.end));
+        } else if !departures.unclaimed_epochs.is_empty() {
             departures.schedule_recount(node, rng);
         }
         departures
@@ -51,17 +63,25 @@ impl Departures {
         self.sample_count += 1;
     }
 
-    /// The sample that follows is of a holder that may have left.
-    pub(crate) fn record_loss(&mut self, node: &NodeState, fetcher: &mut Fetcher) {
+    /// The sample that follows is of a holder that may have left. Returns whether that schedules a recount.
+    pub(super) fn record_loss(
+        &mut self,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+    ) -> bool {
         self.review_period(node.get_time());
         self.loss_count += 1;
         if self.recount_at.is_some() || !node.local.is_saved(0) {
-            return;
+            return false;
         }
         let holders = fetcher.peers.iter().filter(|(_, peer)| peer.is_dialed_holder());
         if self.loss_count * SAMPLES_PER_LOSS >= self.sample_count + holders.count() {
             self.schedule_recount(node, &mut fetcher.rng);
+        } else {
+            peering.probe_holders(node.now, PROBES_PER_LOSS);
         }
+        self.recount_at.is_some()
     }
 
     fn review_period(&mut self, now: Duration) {
@@ -73,16 +93,25 @@ impl Departures {
     fn schedule_recount(&mut self, node: &NodeState, rng: &mut impl Rng) {
         let delay = rng.random_range(RECOUNT_DELAYS).saturating_mul(2_u32.saturating_pow(self.failure_count));
         let max_delay = node.config.coverage.audit_interval.max(RECOUNT_DELAYS.end);
-        self.recount_at = Some(node.get_time() + delay.min(max_delay));
+        self.set_recount_delay(node, delay.min(max_delay));
+    }
+
+    fn set_recount_delay(&mut self, node: &NodeState, delay: Duration) {
+        self.recount_at =
+            Some((node.get_time() + delay, node.now.unix_ms.saturating_add(delay.as_millis() as u64)));
+    }
+
+    pub(super) fn get_recount_unix_ms(&self) -> Option<u64> {
+        self.recount_at.map(|(_, unix_ms)| unix_ms)
     }
 
     pub(super) fn get_recount_time(&self) -> Duration {
-        self.recount_at.unwrap_or(Duration::MAX)
+        self.recount_at.map_or(Duration::MAX, |(time, _)| time)
     }
 
     /// Returns the epoch whose holders a due recount dials.
     pub(super) fn poll_recount(&mut self, node: &NodeState, rng: &mut impl Rng) -> Option<u64> {
-        self.recount_at.filter(|&time| node.get_time() >= time)?;
+        self.recount_at.filter(|&(time, _)| node.get_time() >= time)?;
         let epochs = list_reported_epochs(node);
         self.recount_at.take_if(|_| epochs.is_empty());
         (!epochs.is_empty()).then(|| rng.random_range(epochs))

@@ -100,8 +100,7 @@ impl Coverage {
         let mut schedule = AuditSchedule::new(node, fetcher);
         let alarm = StoredAlarm::decode(&stored_alarm);
         let raw_tally = alarm.as_ref().and_then(|alarm| alarm.raw_tally);
-        let unclaimed_epochs = alarm.as_ref().map_or(&[][..], |alarm| &alarm.unclaimed_epochs);
-        let departures = Departures::new(node, &mut fetcher.rng, unclaimed_epochs);
+        let departures = Departures::new(node, &mut fetcher.rng, alarm.as_ref());
         let alarm = alarm.filter(StoredAlarm::has_audit_result).map(|alarm| {
             schedule.restore_alarm(node, fetcher, alarm.is_shortfall_persistent);
             (alarm.get_tallies(), alarm.kind)
@@ -130,6 +129,19 @@ impl Coverage {
         };
         coverage.publish_alarm(node, false);
         coverage
+    }
+
+    /// Notes that a holder may have left.
+    pub(crate) fn record_loss(
+        &mut self,
+        node: &NodeState,
+        peering: &mut Peering,
+        fetcher: &mut Fetcher,
+        actions: &mut Actions,
+    ) {
+        if self.departures.record_loss(node, peering, fetcher) {
+            self.save_alarm(node, actions);
+        }
     }
 
     pub(crate) fn request_audit(&mut self, epoch: Option<u64>) {
@@ -622,6 +634,7 @@ impl Coverage {
             None => StoredAlarm::new(&Tallies::new(), AuditKind::Sampling, false),
         };
         alarm.unclaimed_epochs.extend(self.departures.unclaimed_epochs.iter().take(MAX_RUN_COUNT).cloned());
+        alarm.recount_unix_ms = self.departures.get_recount_unix_ms();
         let bytes = alarm.encode();
         if bytes != self.stored_alarm {
             self.stored_alarm = bytes.clone();

@@ -23,6 +23,9 @@ pub(super) struct StoredAlarm {
     /// The lowest runs of epochs for which a recount has found too few holders. They follow `raw_tally`.
     #[serde(skip)]
     pub(super) unclaimed_epochs: Vec<Range<u64>>,
+    /// When the next recount is due. It follows `unclaimed_epochs`.
+    #[serde(skip)]
+    pub(super) recount_unix_ms: Option<u64>,
 }
 
 impl StoredAlarm {
@@ -30,13 +33,22 @@ impl StoredAlarm {
         let mut runs = Vec::from_iter(tallies.clone());
         runs.sort_by_key(|(_, tally)| (tally.verified_count, tally.claimed_count));
         runs.truncate(MAX_RUN_COUNT);
-        Self { runs, kind, is_shortfall_persistent, raw_tally: None, unclaimed_epochs: Vec::new() }
+        Self {
+            runs,
+            kind,
+            is_shortfall_persistent,
+            raw_tally: None,
+            unclaimed_epochs: Vec::new(),
+            recount_unix_ms: None,
+        }
     }
 
     pub(super) fn decode(bytes: &[u8]) -> Option<Self> {
         let (alarm, rest) = postcard::take_from_bytes(bytes).ok()?;
         let (raw_tally, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
-        Some(Self { raw_tally, unclaimed_epochs: postcard::from_bytes(rest).unwrap_or_default(), ..alarm })
+        let (unclaimed_epochs, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+        let recount_unix_ms = postcard::from_bytes(rest).unwrap_or_default();
+        Some(Self { raw_tally, unclaimed_epochs, recount_unix_ms, ..alarm })
     }
 
     pub(super) fn has_audit_result(&self) -> bool {
@@ -44,10 +56,11 @@ impl StoredAlarm {
     }
 
     pub(super) fn encode(&self) -> Vec<u8> {
-        if !self.has_audit_result() && self.unclaimed_epochs.is_empty() {
+        if !self.has_audit_result() && self.unclaimed_epochs.is_empty() && self.recount_unix_ms.is_none() {
             return Vec::new();
         }
-        postcard::to_vec(&(self, self.raw_tally, &self.unclaimed_epochs)).expect("integers always serialize")
+        postcard::to_vec(&(self, self.raw_tally, &self.unclaimed_epochs, self.recount_unix_ms))
+            .expect("integers always serialize")
     }
 
     pub(super) fn get_tallies(&self) -> Tallies {

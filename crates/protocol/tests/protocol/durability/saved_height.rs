@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use cistern_protocol::coverage::CoverageVerdict;
+use cistern_protocol::peers::{TEMPORARY_PEER_FLAG, TEMPORARY_PEERS_CAPABILITY};
 use cistern_protocol::{ConnectionId, DialFailure, Event, Inventory, SliceChoice};
 
 use super::network::Behavior::*;
 use super::network::*;
+use super::reached_peers::add_advertised_peer;
 use super::visits::{add_listeners, create_raw_holder};
+use crate::common::set_capabilities;
 
 fn create_importer(epoch_count: u64) -> Network {
     let inventory = Inventory { slice_epochs: create_set(0..epoch_count), ..Inventory::default() };
@@ -172,13 +175,61 @@ fn audit_lowers_the_saved_height_of_an_archive_also_beyond_its_restart_without_t
 }
 
 #[test]
-#[should_panic(expected = "known issue: saved_height_outlives_holders")]
 fn saved_height_falls_after_a_loss_that_spares_the_dialed_holders() {
-    let mut network = create_pruned_holder();
-    // The open connections stay, and no dial ends.
-    network.listeners.clear();
+    for dial_failure in [DialFailure::Rejected, DialFailure::ConnectTimeout] {
+        let mut network = create_pruned_holder();
+        // The open connections stay, and each dial fails after the transport's timeout.
+        (network.dial_failure, network.dial_delay) = (Some(dial_failure), Duration::from_secs(5));
+        network.listeners.clear();
+        assert_eq!(network.run_for(600).get_status().saved_height, None, "{dial_failure:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: saved_height_outlives_holders")]
+fn saved_height_falls_after_a_loss_of_a_tenth_that_leaves_too_few_holders() {
+    let mut network = create_raw_holder(1);
+    assert_eq!(add_listeners(&mut network, 1..84, Honest).run_for(60).pruned_epochs, [0]);
+    (network.step, network.dial_failure) = (Duration::from_millis(100), Some(DialFailure::Rejected));
+    network.listeners.retain(|&index, _| index < 76);
     let saved_height = network.run_for(600).get_status().saved_height;
     assert_eq!(saved_height, None, "known issue: saved_height_outlives_holders");
+}
+
+#[test]
+fn saved_height_falls_on_a_node_that_restarts_before_each_recount() {
+    let mut network = create_pruned_holder();
+    network.dial_failure = Some(DialFailure::Rejected);
+    network.listeners.retain(|&index, _| index < 20);
+    (0..5).for_each(|_| _ = network.restart_node().run_for(120));
+    assert_eq!(network.get_status().saved_height, None);
+}
+
+#[test]
+fn saved_height_falls_once_inbound_holders_have_begun_to_leave() {
+    for (flag, expected_height) in [(0, Some(BLOCKS_PER_EPOCH - 1)), (TEMPORARY_PEER_FLAG, None)] {
+        let mut network = create_importer(1);
+        network.add_holders(0..3, Honest);
+        let connect_holders = |network: &mut Network, is_outbound: bool, flag: u64| {
+            let connections =
+                Vec::from_iter((3..10).map(|slice| add_advertised_peer(network, 100 + slice, slice)));
+            for event in &mut network.events {
+                if let Event::Connected { is_outbound: direction, .. } = event {
+                    *direction = is_outbound;
+                }
+            }
+            set_capabilities(&mut network.events, TEMPORARY_PEERS_CAPABILITY | flag);
+            network.run_for(30);
+            connections
+        };
+        connect_holders(&mut network, true, 0);
+        network.protocol.request_audit(Some(0));
+        assert_eq!(network.run_for(30).get_status().saved_height, Some(BLOCKS_PER_EPOCH - 1));
+        let connections = connect_holders(&mut network, false, 0);
+        network.events.extend(connections.into_iter().map(Event::Disconnected));
+        connect_holders(&mut network, false, flag);
+        assert_eq!(network.run_for(570).get_status().saved_height, expected_height, "flag {flag}");
+    }
 }
 
 #[test]

@@ -106,6 +106,17 @@ fn audit_marks_no_epoch_by_holders_that_have_begun_to_leave() {
 }
 
 #[test]
+fn audit_reports_no_slices_of_holders_that_have_begun_to_leave() {
+    for (flag, expected_count) in [(0, 7), (TEMPORARY_PEER_FLAG, 2)] {
+        let mut network = create_incomplete_audit();
+        (1..6).for_each(|slice| _ = add_advertised_peer(&mut network, 100 + slice, slice));
+        set_capabilities(&mut network.events, TEMPORARY_PEERS_CAPABILITY | flag);
+        finish_audit(network.run_for(1));
+        assert_eq!(network.get_status().coverage.live_slice_count, Some(expected_count), "flag {flag}");
+    }
+}
+
+#[test]
 fn drain_accepts_no_sample_of_an_audit_from_before_its_start() {
     let mut network = create_incomplete_audit();
     network.protocol.start_drain(Vec::new());

@@ -46,9 +46,9 @@ fn window_takes_no_proof_until_it_is_full_and_then_loses_a_third() {
     for (first_epoch, expected_epochs) in [(71, 0..0), (70, 70..80), (65, 65..80)] {
         let mut network = create_follower(first_epoch..EPOCH_COUNT);
         let status = network.add_holders(0..6, Honest).run_for(4).get_status();
-        let droplet_count = if expected_epochs.is_empty() { 0 } else { 6 };
+        let droplet_count = 6 * expected_epochs.clone().count();
         assert_eq!(network.count_droplet_requests(), droplet_count);
-        assert_eq!(network.requests.len(), 6 * expected_epochs.clone().count() + droplet_count);
+        assert_eq!(network.requests.len(), 2 * droplet_count);
         assert_eq!(network.pruned_epochs, Vec::from_iter(expected_epochs));
         assert_eq!((status.unsaved_epoch_count, status.tail_alarm), (0, None));
     }
