@@ -104,7 +104,7 @@ class FalseSliceSource(StatementSource):
 
 
 def start_copiers() -> tuple[Chain, Node, list[Node], int]:
-    """Returns the chain, the archive's node, the volunteers that have joined, and how many of them got false droplets."""
+    """Returns the chain, the archive's node, the joined volunteers, and how many of them got false droplets."""
     chain = Chain(block_interval_ms=600_000, body_bytes=1 << 20, epoch_bytes=32 << 20).generate_history(LAST_HEIGHT + 2)
     genesis_path = write_genesis(chain, "keys.toml", [generate_key("0.key")])
     archive_path = chain.write_records(ARCHIVE_PATH, chain.heights)

@@ -96,8 +96,12 @@ impl AddressBook {
     }
 
     pub(super) fn encode(&self, random: &mut Random) -> Vec<u8> {
-        let mut entries: Vec<_> =
-            self.iter().filter(|(_, entry)| entry.ban_count == 0 && entry.source != Source::Seed).collect();
+        // The stored form cannot say that a peer is leaving, and a drain would wait for it after a restart.
+        let mut entries = Vec::from_iter(self.iter().filter(|(address, entry)| {
+            entry.ban_count == 0
+                && entry.source != Source::Seed
+                && (!entry.is_leaving() || self.seeds.contains(address))
+        }));
         entries.sort_by_cached_key(|(_, entry)| {
             (entry.source != Source::Reached, entry.failure_count, entry.draw_rank(random))
         });
@@ -347,7 +351,7 @@ impl AddressBook {
     /// Answers `query` for the peer with `key`, omitting addresses of a narrower scope than the peer's.
     ///
     /// An address that only its owner has named is withheld until a dial-back has reached it, so those of undialable
-    /// nodes never spread. Reported ones fill at most half of a response. A query for a slice gets all kinds.
+    /// nodes never spread. So is that of a leaving peer. Reported ones fill at most half of a response. A query for a slice gets all kinds.
     pub(super) fn select_records(
         &self,
         query: &Query,
@@ -361,7 +365,10 @@ impl AddressBook {
             .filter(|(_, record)| record.key != key && Scope::from_ip(record.address.ip()) >= scope)
             .filter(|(entry, record)| match query.slice {
                 Some(slice) => slice == record.slice,
-                None => entry.source != Source::Inbound || !self.is_allowed(record.address),
+                None => {
+                    !entry.is_leaving()
+                        && (entry.source != Source::Inbound || !self.is_allowed(record.address))
+                }
             })
             .filter(|(_, record)| !query.known.contains(record))
             .map(|(entry, record)| (entry.source != Source::Reached, entry.draw_rank(random), record))

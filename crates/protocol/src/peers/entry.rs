@@ -104,6 +104,11 @@ impl Entry {
         }
     }
 
+    /// Whether its owner has declared on the last connection that it leaves the network.
+    pub(super) fn is_leaving(&self) -> bool {
+        self.last_holdings.as_ref().is_some_and(|last| last.0.is_leaving)
+    }
+
     /// Returns `None` unless the latest dial failed.
     pub(super) fn get_last_failure(&self) -> Option<DialFailure> {
         (self.failure_count > 0).then_some(self.failure_kind)

@@ -317,6 +317,7 @@ impl Peering {
             let delay =
                 if reason.is_some() && !needs_addresses { CLOSED_REDIAL_DELAY } else { LOST_REDIAL_DELAY };
             let is_silent = is_outbound && connection.holdings.is_none() && self.witness_draw.is_awaited(now);
+            self.book.is_dirty |= connection.holdings.is_some_and(|holdings| holdings.is_leaving);
             self.book.update_entry(listen_address, |entry| {
                 if connection.is_joined {
                     entry.reached_at = Some(connection.last_activity_at);

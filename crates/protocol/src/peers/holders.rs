@@ -110,6 +110,12 @@ impl Peering {
         self.iter_records(|_| true).filter(|record| self.connections.find_joined(record.key).is_none())
     }
 
+    /// Those of them that have not declared that they leave.
+    pub(crate) fn iter_absent_records(&self) -> impl Iterator<Item = &PeerRecord> {
+        self.iter_records(|entry| !entry.is_leaving())
+            .filter(|record| self.connections.find_joined(record.key).is_none())
+    }
+
     /// The known peers that are not dialable, where a saturated link at either end may be the cause.
     pub(crate) fn iter_congested_records(&self, now: Now) -> impl Iterator<Item = &PeerRecord> {
         let is_saturated = self.is_link_saturated(now.monotonic);

@@ -24,6 +24,7 @@ pub(super) struct Holdings {
     /// The peer is a holder of the epochs below this one.
     epoch_end: u64,
     is_temporary: bool,
+    pub(super) is_leaving: bool,
 }
 
 /// A peer that the last dial reached, and that has no connection with an announcement.
@@ -39,8 +40,17 @@ impl Peering {
     /// Records that the peer on connection `id` is a holder of the epochs below `epoch_end`.
     pub(crate) fn record_holdings(&mut self, id: ConnectionId, epoch_end: u64) {
         let is_temporary = self.is_temporary(id);
+        let is_leaving = is_temporary && self.has_capability(id, super::DRAIN_CAPABILITY);
         let Some(connection) = self.connections.get_mut(id) else { return };
-        connection.holdings = Some(Holdings { epoch_end, is_temporary });
+        connection.holdings = Some(Holdings { epoch_end, is_temporary, is_leaving });
+        // A peer that has cancelled its drain may stay connected for good.
+        if let Some(address) = connection.get_listen_address()
+            && !is_leaving
+            && self.book.get(address).is_some_and(Entry::is_leaving)
+        {
+            self.book.update_entry(address, |entry| entry.last_holdings = None);
+            self.book.is_dirty = true;
+        }
     }
 
     /// Whether the hello on connection `id` does not declare a node that stays.

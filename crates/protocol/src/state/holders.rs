@@ -21,6 +21,8 @@ use crate::wire::record::PeerRecord;
 
 /// A holder counts toward a proof for at most this long after its visit.
 pub(crate) const MAX_CHALLENGE_DURATION: Duration = Duration::from_mins(10);
+/// The newest epochs, whose rebuilds supply their own deliveries.
+const MAX_RECENT_EPOCH_COUNT: u64 = 32;
 
 /// The holders that sent a correct sample of one epoch.
 pub(crate) type VerifiedHolders = BTreeMap<PeerKey, Holder>;
@@ -242,14 +244,19 @@ fn iter_samples(sources: &[(ConnectionId, DropletId)]) -> impl Iterator<Item = &
     sources.iter().filter(|(_, droplet)| (1..SLICE_DROPLET_COUNT).contains(&droplet.slot))
 }
 
-/// Takes droplets that a rebuild has just verified, so that no challenge asks their senders for another.
+/// Takes droplets of `epoch` that a rebuild has just verified, so that no challenge asks their senders for another.
 pub(crate) fn record_rebuild_deliveries(
     node: &mut NodeState,
     fetcher: &Fetcher,
+    epoch: u64,
     sources: &[(ConnectionId, DropletId)],
 ) {
-    let senders = iter_samples(sources).filter_map(|&(connection, _)| fetcher.peers.get(connection));
-    node.proofs.record_deliveries(node.now.monotonic, None, senders.map(|peer| peer.info.key));
+    // A joiner rebuilds thousands of epochs, and stores only the newest raw.
+    let is_recent = epoch + MAX_RECENT_EPOCH_COUNT >= node.local.get_epoch_count();
+    for scope in [None].into_iter().chain(is_recent.then_some(Some(epoch))) {
+        let senders = iter_samples(sources).filter_map(|&(connection, _)| fetcher.peers.get(connection));
+        node.proofs.record_deliveries(node.now.monotonic, scope, senders.map(|peer| peer.info.key));
+    }
 }
 
 /// Takes the verified droplets of a complete rebuild of `epoch` as evidence. A rebuild can take hours, so only

@@ -7,7 +7,7 @@
 mod findings;
 mod visits;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cistern_code::{
@@ -18,7 +18,7 @@ use rangemap::RangeSet;
 
 use self::visits::AuditVisits;
 use super::estimate::{LiveHolder, Tallies, list_retained_epochs};
-use super::policy::get_audit_target_count;
+use super::policy::{get_alarm_slice_count, get_audit_target_count};
 use super::report::{AuditResult, AuditSummary};
 use super::schedule::AuditKind;
 use crate::durability::drain::{are_shards_claimed, list_guarded_slices};
@@ -123,11 +123,17 @@ pub(super) struct Audit {
     pub(super) is_background: bool,
     /// Whether it is a census that only [`Departures`](super::departures::Departures) takes.
     pub(super) is_recount: bool,
+    /// Whether it has run beside a fetch, which then decides how many holders the node dials.
+    pub(super) has_shared_dials: bool,
+    /// Whether it has started beside a fetch, after waiting for its end.
+    pub(super) has_waited: bool,
     epoch_count: u64,
     /// The other epochs that were wholly raw here at some time during the audit.
     pub(super) raw_epochs: RangeSet<u64>,
     graph: DropletGraph,
     candidates: Vec<Candidate>,
+    /// The dialable holders that lack the audited epoch, and the epochs that they claim.
+    other_holders: BTreeMap<PeerKey, (Holder, RangeSet<u64>)>,
     /// During a drain, the first epoch for which copies under manifest keys do not count, or else `u64::MAX`.
     drain_epoch: Option<u64>,
     /// The slices of the holders that have passed, and count toward the target. Other candidates with those are skipped.
@@ -165,10 +171,13 @@ impl Audit {
             kind,
             is_background,
             is_recount: false,
+            has_shared_dials: false,
+            has_waited: false,
             epoch_count: node.local.get_epoch_count(),
             raw_epochs: RangeSet::new(),
             graph,
             candidates: Vec::new(),
+            other_holders: BTreeMap::new(),
             drain_epoch: (node.proofs.is_draining())
                 .then(|| list_guarded_slices(node).first().map_or(u64::MAX, |epochs| epochs.start)),
             passed_slices: BTreeSet::new(),
@@ -304,6 +313,7 @@ impl Audit {
     pub(super) fn add_candidates(&mut self, node: &NodeState, peering: &mut Peering, fetcher: &Fetcher) {
         self.congested_holders.record_peers(peering, fetcher);
         self.update_candidates(node, peering, fetcher);
+        self.update_other_holders(node, peering, fetcher);
         let (dialable, undialed): (Vec<_>, Vec<_>) = (fetcher.peers.iter())
             .filter(|(_, peer)| peer.has_durable_slice(self.epoch) && !self.keys.contains(&peer.info.key))
             .partition(|(_, peer)| is_dialable(peering, peer));
@@ -497,7 +507,12 @@ impl Audit {
                 .filter(|_| node.local.has_slice(self.epoch)),
         );
         let rule = node.config.get_saved_rule();
-        let mut tallies = rule.list_contributions(&holders);
+        let other_holders = (self.other_holders.iter())
+            .filter(|&(&key, _)| !self.keys.contains(&key) && !peering.is_banned(key))
+            .map(|(_, claim)| claim);
+        let all_holders = holders.iter().copied().chain(other_holders.clone().map(|(holder, _)| *holder));
+        let mut tallies = rule.list_contributions(&Vec::from_iter(all_holders));
+        let other_terms = other_holders.map(|(_, epochs)| epochs).zip(tallies.split_off(holders.len()));
         let own_terms = tallies
             .split_off(peer_count)
             .into_iter()
@@ -517,7 +532,8 @@ impl Audit {
         let terms = terms
             .map(|(candidate, tally)| (&candidate.live.epochs, tally))
             .chain(congested_terms)
-            .chain(own_terms);
+            .chain(own_terms)
+            .chain(other_terms);
         (sum_overlaps(terms, self.epoch_count), counted.map(|(candidate, _)| &candidate.live).collect())
     }
 
@@ -533,6 +549,28 @@ impl Audit {
         let is_trusted = |candidate: &Candidate| trusts_keys || candidate.copied_epoch_end <= self.epoch;
         let tallies = self.count_recent_holders(node, peering, fetcher, is_trusted);
         select_epochs(&tallies, |tally| tally.get_verdict(&node.config.coding) == Verdict::Saved)
+    }
+
+    /// Whether the audited epoch has too few claims, but would be saved with the holders that a fetch has left undialed.
+    pub(super) fn depends_on_undialed_holders(
+        &self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &Fetcher,
+    ) -> bool {
+        let undialed = (peering.iter_reached_peers(node.now, self.epoch)).filter(|peer| {
+            self.has_shared_dials
+                && !self.keys.contains(&peer.record.key)
+                && !self.other_holders.contains_key(&peer.record.key)
+        });
+        let tallies = self.count_recent_holders(node, peering, fetcher, |_| true);
+        let tally = tallies.get(&self.epoch).copied().unwrap_or_default();
+        let (coding, undialed_count) = (&node.config.coding, undialed.count() as u32);
+        let required_count = tally.get_required_count(coding);
+        let alarm_count = if self.is_recount { 0 } else { get_alarm_slice_count(coding) };
+        undialed_count > 0
+            && tally.claimed_count < required_count.max(alarm_count)
+            && tally.claimed_count + undialed_count >= required_count
     }
 
     /// Counts as verified only the passed candidates that `is_trusted` accepts, and that were connected recently. An audit

@@ -90,7 +90,7 @@ impl Departures {
         }
     }
 
-    fn schedule_recount(&mut self, node: &NodeState, rng: &mut impl Rng) {
+    pub(super) fn schedule_recount(&mut self, node: &NodeState, rng: &mut impl Rng) {
         let delay = rng.random_range(RECOUNT_DELAYS).saturating_mul(2_u32.saturating_pow(self.failure_count));
         let max_delay = node.config.coverage.audit_interval.max(RECOUNT_DELAYS.end);
         self.set_recount_delay(node, delay.min(max_delay));

@@ -59,6 +59,8 @@ use crate::wire::read_job::{ReadOutcome, ReadStep};
 
 /// The rebuild of a read ends a paused audit after this time without progress, since it then needs other peers.
 const MAX_PAUSED_STALL_TIME: Duration = Duration::from_secs(3);
+/// A requested or periodic audit waits this long for the end of all fetches. It then runs beside them.
+const MAX_FETCH_WAIT: Duration = Duration::from_secs(30);
 
 /// At most one audit or repair runs at a time.
 pub(crate) struct Coverage {
@@ -69,6 +71,8 @@ pub(crate) struct Coverage {
     has_audit_precedence: bool,
     /// Whether the latest audit that loaded holders may not refuse has ended with no result, so that `result` is outdated.
     was_interrupted: bool,
+    /// Since when fetches have kept a requested or periodic audit from starting.
+    waiting_since: Option<Duration>,
     schedule: AuditSchedule,
     /// Exists from when an early audit is due until an audit starts.
     deferral: Option<Deferral>,
@@ -84,6 +88,8 @@ pub(crate) struct Coverage {
     coded_tallies: Tallies,
     /// The low tallies of the latest audit or census, and its kind.
     alarm: Option<(Tallies, AuditKind)>,
+    /// The epochs that earlier audits have found at risk, and that none has found saved since. Claims do not remove them.
+    at_risk_epochs: RangeSet<u64>,
     /// The epoch of the latest audit and its tally, if it is raw here and was not saved. It outlasts a restart.
     raw_tally: Option<(u64, Tally)>,
     /// The content of the last `Job::SaveCoverageAlarm`.
@@ -100,6 +106,8 @@ impl Coverage {
         let mut schedule = AuditSchedule::new(node, fetcher);
         let alarm = StoredAlarm::decode(&stored_alarm);
         let raw_tally = alarm.as_ref().and_then(|alarm| alarm.raw_tally);
+        let at_risk_epochs = alarm.iter().flat_map(|alarm| alarm.at_risk_epochs.clone());
+        let at_risk_epochs = at_risk_epochs.filter(|epochs| !epochs.is_empty()).collect();
         let departures = Departures::new(node, &mut fetcher.rng, alarm.as_ref());
         let alarm = alarm.filter(StoredAlarm::has_audit_result).map(|alarm| {
             schedule.restore_alarm(node, fetcher, alarm.is_shortfall_persistent);
@@ -110,6 +118,7 @@ impl Coverage {
             is_audit_paused: false,
             has_audit_precedence: false,
             was_interrupted: false,
+            waiting_since: None,
             schedule,
             deferral: None,
             requested_audit: None,
@@ -119,6 +128,7 @@ impl Coverage {
             result: None,
             coded_tallies: Tallies::new(),
             alarm,
+            at_risk_epochs,
             raw_tally,
             stored_alarm,
             is_limited_by_subnet_cap: false,
@@ -309,21 +319,32 @@ impl Coverage {
         let mut urgent_epochs =
             needs.coded_epochs.iter().copied().filter(|epoch| !needs.idle_epochs.contains(epoch));
         let is_any_urgent = needs.is_any_urgent(&needs.coded_epochs);
-        let can_continue = self.audit.as_ref().is_some_and(|audit| !audit.has_timed_out(node));
+        let is_fetching = is_any_urgent || needs.is_any_urgent(&needs.raw_epochs) || !lacks_only_idle_slices;
+        if is_fetching {
+            self.start_beside_fetch(node, peering, fetcher, lacks_only_idle_slices);
+        } else {
+            self.waiting_since = None;
+        }
+        // A recount requests nothing, so no fetch pauses or ends it.
+        let is_recounting = self.audit.as_ref().is_some_and(|audit| audit.is_recount);
+        let can_continue =
+            self.audit.as_ref().is_some_and(|audit| !is_recounting && !audit.has_timed_out(node));
         // Streams stall when holders are lost, so their retries must not interrupt every audit that would show it.
-        self.has_audit_precedence =
-            is_any_urgent && can_continue && self.was_interrupted && lacks_only_idle_slices;
+        let was_delayed = self.was_interrupted || self.audit.as_ref().is_some_and(|audit| audit.has_waited);
+        self.has_audit_precedence = is_any_urgent && can_continue && was_delayed && lacks_only_idle_slices;
         // Reads may follow each other faster than an audit ends, so they only pause it.
         self.is_audit_paused = is_any_urgent
             && can_continue
             && !self.has_audit_precedence
             && urgent_epochs.all(|epoch| is_read(epoch) && !is_stalled(epoch));
         if is_any_urgent && !self.is_audit_paused && !self.has_audit_precedence {
-            self.interrupt_audit(node, peering, fetcher, actions);
+            if !is_recounting {
+                self.interrupt_audit(node, peering, fetcher, actions);
+            }
             self.repairer.end_repair();
         } else if self.is_join_waiting && self.requested_audit.is_some() && !self.is_running() {
             self.start_audit(node, fetcher, AuditKind::Sampling, None);
-        } else if !needs.is_any_urgent(&needs.raw_epochs) && !self.is_running() && lacks_only_idle_slices {
+        } else if !is_fetching && !self.is_running() {
             // A drain requests the audits that it needs. Any other would take the connections of its drawn successors.
             let due_kind = self.schedule.poll_due(node, peering, fetcher).filter(|_| !peering.is_leaving());
             let recounted_epoch = (self.departures.poll_recount(node, &mut fetcher.rng))
@@ -338,6 +359,7 @@ impl Coverage {
                 }
             }
         }
+        self.audit.iter_mut().for_each(|audit| audit.has_shared_dials |= is_fetching);
         needs.reads.audit_epoch =
             self.audit.as_ref().filter(|audit| audit.kind == AuditKind::Sampling).map(|audit| audit.epoch);
         self.repairer.add_needs(node, needs);
@@ -372,9 +394,16 @@ impl Coverage {
         }
         if (is_tick || audit.has_reached_target) && audit.is_finished(node, peering, fetcher) {
             if audit.is_recount {
-                let claimed_epochs = audit.list_saved_epochs(node, peering, fetcher, true);
-                self.departures.record_recount(node, &mut fetcher.rng, &claimed_epochs);
+                if audit.depends_on_undialed_holders(node, peering, fetcher) {
+                    self.departures.schedule_recount(node, &mut fetcher.rng);
+                } else {
+                    let claimed_epochs = audit.list_saved_epochs(node, peering, fetcher, true);
+                    self.departures.record_recount(node, &mut fetcher.rng, &claimed_epochs);
+                }
                 self.save_alarm(node, actions);
+                return self.end_audit(node, peering, fetcher, actions);
+            }
+            if audit.has_waited && audit.depends_on_undialed_holders(node, peering, fetcher) {
                 return self.end_audit(node, peering, fetcher, actions);
             }
             let result = audit.summarize(node, peering, fetcher);
@@ -382,6 +411,29 @@ impl Coverage {
                 self.apply_result(node, peering, fetcher, actions, result, &audit);
                 self.save_alarm(node, actions);
             }
+        }
+    }
+
+    /// Starts a due recount, or an audit that has waited. Fetches fail and repeat without a pause exactly when holders are lost.
+    fn start_beside_fetch(
+        &mut self,
+        node: &NodeState,
+        peering: &Peering,
+        fetcher: &mut Fetcher,
+        can_audit: bool,
+    ) {
+        let now = node.get_time();
+        let is_due = self.requested_audit.is_some() || self.schedule.is_periodic_due(now);
+        let can_start = !self.is_running() && !peering.is_leaving();
+        self.waiting_since = (can_start && can_audit && is_due).then(|| self.waiting_since.unwrap_or(now));
+        if self.waiting_since.take_if(|since| now >= *since + MAX_FETCH_WAIT).is_some() {
+            self.start_audit(node, fetcher, AuditKind::Sampling, None);
+            self.audit.iter_mut().for_each(|audit| audit.has_waited = true);
+        } else if can_start
+            && let Some(epoch) = self.departures.poll_recount(node, &mut fetcher.rng)
+            && !self.review_deferral(node, peering, fetcher)
+        {
+            self.start_audit(node, fetcher, AuditKind::Census, Some(epoch));
         }
     }
 
@@ -409,7 +461,7 @@ impl Coverage {
             && kind == AuditKind::Sampling
             && !self.schedule.is_periodic_due(node.get_time());
         // Periodic audits stay random, or holders could keep only the epoch that is next.
-        self.running_request = self.requested_audit.take();
+        self.running_request = self.requested_audit.take_if(|_| recounted_epoch.is_none());
         let epoch = (self.running_request.flatten().or(recounted_epoch))
             .or_else(|| find_estimated_epoch(node).filter(|_| is_background))
             .unwrap_or_else(|| self.draw_epoch(node, fetcher));
@@ -494,6 +546,10 @@ impl Coverage {
         let coding = node.config.coding;
         let select_verdict =
             |verdict| select_epochs(&result.tallies, |tally| tally.get_verdict(&coding) == verdict);
+        if self.alarm.as_ref().is_some_and(|(_, kind)| *kind == AuditKind::Sampling) {
+            self.at_risk_epochs = self.list_epochs_at_risk(node);
+        }
+        self.at_risk_epochs = subtract_ranges(&self.at_risk_epochs, &select_verdict(Verdict::Saved));
         let is_unknown = select_verdict(Verdict::Unknown).contains(&epoch);
         self.schedule.has_enough_claims = !select_verdict(Verdict::NotSaved).contains(&epoch);
         let mut coded_tallies = result.tallies.clone();
@@ -634,6 +690,7 @@ impl Coverage {
             None => StoredAlarm::new(&Tallies::new(), AuditKind::Sampling, false),
         };
         alarm.unclaimed_epochs.extend(self.departures.unclaimed_epochs.iter().take(MAX_RUN_COUNT).cloned());
+        alarm.at_risk_epochs.extend(self.at_risk_epochs.iter().take(MAX_RUN_COUNT).cloned());
         alarm.recount_unix_ms = self.departures.get_recount_unix_ms();
         let bytes = alarm.encode();
         if bytes != self.stored_alarm {
@@ -712,11 +769,18 @@ impl Coverage {
         Some(if self.is_limited_by_subnet_cap { format!("{alarm}; {SUBNET_CAP_CAUSE}") } else { alarm })
     }
 
-    /// The first epoch for which the alarm shows too few holders, whenever it was found saved. A holder that has failed
-    /// the audit of one epoch may still have the others.
     pub(crate) fn find_first_epoch_at_risk(&self, node: &NodeState) -> Option<u64> {
-        let (tallies, kind) =
-            self.alarm.as_ref().filter(|_| self.get_verdict(node) == CoverageVerdict::AtRisk)?;
+        self.list_epochs_at_risk(node).first().map(|epochs| epochs.start)
+    }
+
+    /// The epochs for which the alarm shows too few holders, whenever they were found saved. A holder that has failed
+    /// the audit of one epoch may still have the others.
+    fn list_epochs_at_risk(&self, node: &NodeState) -> RangeSet<u64> {
+        let Some((tallies, kind)) =
+            self.alarm.as_ref().filter(|_| self.get_verdict(node) == CoverageVerdict::AtRisk)
+        else {
+            return RangeSet::new();
+        };
         let summary =
             self.result.as_ref().filter(|_| *kind == AuditKind::Sampling).map(|result| &result.summary);
         let coding = &node.config.coding;
@@ -730,11 +794,14 @@ impl Coverage {
         let is_unsaved =
             |epoch: &u64| tallies.get(epoch).is_some_and(|tally| tally.get_verdict(coding) != Verdict::Saved);
         epochs.extend(summary.map(|summary| summary.epoch).filter(is_unsaved).map(|epoch| epoch..epoch + 1));
-        subtract_ranges(&epochs, &list_retained_epochs(node)).first().map(|epochs| epochs.start)
+        subtract_ranges(&(&epochs | &self.at_risk_epochs), &list_retained_epochs(node))
     }
 
     /// Applies the rule for "saved" to the least covered epoch, as `cistern verify` does to each.
     fn get_verdict(&self, node: &NodeState) -> CoverageVerdict {
+        if !subtract_ranges(&self.at_risk_epochs, &list_retained_epochs(node)).is_empty() {
+            return CoverageVerdict::AtRisk;
+        }
         let alarm_tally = self.alarm.as_ref().and_then(|(tallies, _)| find_lowest_coded(node, tallies));
         // Where every epoch is raw, the audited one shows whether the network could save it.
         let audited_tally = self.result.as_ref().and_then(|result| result.tallies.get(&result.summary.epoch));

@@ -26,6 +26,9 @@ pub(super) struct StoredAlarm {
     /// When the next recount is due. It follows `unclaimed_epochs`.
     #[serde(skip)]
     pub(super) recount_unix_ms: Option<u64>,
+    /// The lowest runs of epochs that audits before the latest have found at risk. They follow `recount_unix_ms`.
+    #[serde(skip)]
+    pub(super) at_risk_epochs: Vec<Range<u64>>,
 }
 
 impl StoredAlarm {
@@ -40,6 +43,7 @@ impl StoredAlarm {
             raw_tally: None,
             unclaimed_epochs: Vec::new(),
             recount_unix_ms: None,
+            at_risk_epochs: Vec::new(),
         }
     }
 
@@ -47,8 +51,8 @@ impl StoredAlarm {
         let (alarm, rest) = postcard::take_from_bytes(bytes).ok()?;
         let (raw_tally, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
         let (unclaimed_epochs, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
-        let recount_unix_ms = postcard::from_bytes(rest).unwrap_or_default();
-        Some(Self { raw_tally, unclaimed_epochs, recount_unix_ms, ..alarm })
+        let (recount_unix_ms, at_risk_epochs) = postcard::from_bytes(rest).unwrap_or_default();
+        Some(Self { raw_tally, unclaimed_epochs, recount_unix_ms, at_risk_epochs, ..alarm })
     }
 
     pub(super) fn has_audit_result(&self) -> bool {
@@ -59,8 +63,14 @@ impl StoredAlarm {
         if !self.has_audit_result() && self.unclaimed_epochs.is_empty() && self.recount_unix_ms.is_none() {
             return Vec::new();
         }
-        postcard::to_vec(&(self, self.raw_tally, &self.unclaimed_epochs, self.recount_unix_ms))
-            .expect("integers always serialize")
+        postcard::to_vec(&(
+            self,
+            self.raw_tally,
+            &self.unclaimed_epochs,
+            self.recount_unix_ms,
+            &self.at_risk_epochs,
+        ))
+        .expect("integers always serialize")
     }
 
     pub(super) fn get_tallies(&self) -> Tallies {

@@ -54,7 +54,7 @@ pub(super) fn is_majority_of_network(
     let count_votes = |is_counted: fn(&Peer) -> bool| {
         let connected = answers.iter().filter(|&&(peer, agrees)| agrees || is_counted(peer));
         // The peers that remain during an outage may all lie, so a failed dial removes no voter.
-        let absent = (peering.iter_unconnected_records().filter(|record| !visits.contains_key(&record.key)))
+        let absent = (peering.iter_absent_records().filter(|record| !visits.contains_key(&record.key)))
             .map(|record| (record.address.ip(), false))
             .chain(visits.values().map(|visit| (visit.ip, true)));
         let known =

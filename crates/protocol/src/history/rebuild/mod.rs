@@ -316,7 +316,7 @@ impl Rebuild {
         };
         let eliminated_bytes = fetch.symbol_bytes * events.iter().filter(is_eliminated).count() as u64;
         events.iter().for_each(|event| fetch.apply_event(node, peering, fetcher, event));
-        record_rebuild_deliveries(node, fetcher, &fetch.verified_sources[previous_count..]);
+        record_rebuild_deliveries(node, fetcher, epoch, &fetch.verified_sources[previous_count..]);
         if fetch.is_complete() {
             (fetch.is_stalled, fetch.is_idle) = (false, false);
             fetch.cancel_requests(fetcher, actions, |_| true);

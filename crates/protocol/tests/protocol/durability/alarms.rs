@@ -282,6 +282,22 @@ fn a_requested_audit_that_a_stream_interrupts_is_repeated() {
 }
 
 #[test]
+fn audit_starts_although_failing_streams_leave_no_pause() {
+    let mut network = create_auditor(MIN_SAVED_SLICES);
+    network.add_holders(0..1, Busy).add_holders(1..2, WithholdsEpoch(0));
+    for index in 1..=40 {
+        network.events.push(Event::StreamOpened { stream: StreamId(index), heights: 0..BLOCKS_PER_EPOCH });
+        network.events.extend((index > 1).then(|| Event::StreamClosed(StreamId(index - 1))));
+        network.run_for(3);
+        if index == 1 {
+            network.protocol.request_audit(None);
+        }
+    }
+    let status = network.get_status();
+    assert_eq!((status.coverage.coverage_verdict, status.saved_height), (CoverageVerdict::AtRisk, None));
+}
+
+#[test]
 fn connected_holders_count_toward_the_audit_that_ends_an_alarm() {
     let mut network = create_auditor(MIN_SAVED_SLICES);
     network.add_holders(0..2, Honest).protocol.request_audit(None);
@@ -357,6 +373,28 @@ fn an_audit_raises_no_alarm_for_another_epoch_that_is_pruned_while_it_runs() {
     network.inventory.saved_epochs.insert(1..2);
     network.publish_inventory();
     assert_eq!(finish_audit(&mut network).coverage_alarm, None);
+}
+
+#[test]
+fn claims_neither_end_the_verdict_at_risk_nor_restore_the_saved_height() {
+    let get_result = |network: &Network| {
+        let status = network.get_status();
+        (status.coverage.coverage_verdict, status.saved_height)
+    };
+    for behavior in [Silent, Busy] {
+        let mut network = create_auditor(MIN_SAVED_SLICES);
+        run_audit(network.add_holders(0..5, Honest));
+        assert_eq!(get_result(&network), (CoverageVerdict::AtRisk, None));
+        run_audit(network.add_holders(5..8, behavior));
+        assert_eq!(get_result(&network), (CoverageVerdict::AtRisk, None), "{behavior:?}");
+        assert_eq!(
+            get_result(network.restart_node().run_for(1)),
+            (CoverageVerdict::AtRisk, None),
+            "{behavior:?}"
+        );
+        run_audit(network.add_holders(10..16, Honest).add_holders(16..19, behavior));
+        assert_eq!(get_result(&network), (CoverageVerdict::Safe, Some(BLOCKS_PER_EPOCH - 1)), "{behavior:?}");
+    }
 }
 
 #[test]

@@ -9,6 +9,7 @@ use cistern_protocol::*;
 
 use super::network::Behavior::*;
 use super::network::*;
+use super::reached_peers::add_advertised_peer;
 use crate::common::*;
 
 pub const LEAVING_CAPABILITIES: u64 = TEMPORARY_PEERS_CAPABILITY | TEMPORARY_PEER_FLAG | DRAIN_CAPABILITY;
@@ -83,6 +84,35 @@ fn without_a_named_successor_most_peers_must_pass() {
             .add_raw_holders(0..honest_count, Honest)
             .add_raw_holders(honest_count..peer_count, WithholdsBodies);
         assert_eq!(is_drained_after(&mut network, 30), expected, "{honest_count} of {peer_count}");
+    }
+}
+
+#[test]
+fn absent_peers_prevent_a_default_drain_unless_they_have_declared_that_they_leave() {
+    const LEAVING_FLAGS: u64 = DRAIN_CAPABILITY | TEMPORARY_PEER_FLAG;
+    // Each of the flags is that of one connection, after which the node may restart.
+    for (connection_flags, is_drain_expected) in
+        [(&[0][..], false), (&[0, LEAVING_FLAGS], true), (&[LEAVING_FLAGS, 0], false)]
+    {
+        for has_restart in [false, true] {
+            let mut network = Network::new(1, create_inventory(0..2));
+            (network.answers_pings, network.dial_failure) = (true, Some(DialFailure::Rejected));
+            for flags in connection_flags {
+                let connections =
+                    Vec::from_iter((100..104).map(|index| add_advertised_peer(&mut network, index, index)));
+                set_capabilities(&mut network.events, TEMPORARY_PEERS_CAPABILITY | flags);
+                network.run_for(1).events.extend(connections.into_iter().map(Event::Disconnected));
+                network.run_for(1);
+            }
+            if has_restart {
+                network.restart_node();
+            }
+            network.protocol.start_drain(Vec::new());
+            // It answers the node's query for addresses.
+            network.add_records(200..200).listeners.insert(200, (200, Honest));
+            let is_drained = is_drained_after(network.add_raw_holders(0..3, Honest), 30);
+            assert_eq!(is_drained, is_drain_expected, "{connection_flags:?}, {has_restart}");
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cistern_protocol::coverage::CoverageVerdict;
 use cistern_protocol::peers::{TEMPORARY_PEER_FLAG, TEMPORARY_PEERS_CAPABILITY};
-use cistern_protocol::{ConnectionId, DialFailure, Event, Inventory, SliceChoice};
+use cistern_protocol::{ConnectionId, DialFailure, Event, Inventory, SliceChoice, Status, StreamId};
 
 use super::network::Behavior::*;
 use super::network::*;
@@ -194,6 +194,75 @@ fn saved_height_falls_after_a_loss_of_a_tenth_that_leaves_too_few_holders() {
     network.listeners.retain(|&index, _| index < 76);
     let saved_height = network.run_for(600).get_status().saved_height;
     assert_eq!(saved_height, None, "known issue: saved_height_outlives_holders");
+}
+
+#[test]
+fn saved_height_falls_while_a_client_repeats_its_read() {
+    let mut network = create_pruned_holder();
+    network.dial_failure = Some(DialFailure::Rejected);
+    network.listeners.clear();
+    network
+        .events
+        .extend(network.behaviors.keys().skip(1).map(|&connection| Event::Disconnected(connection)));
+    for stream in (1..=120).map(StreamId) {
+        network.events.push(Event::StreamOpened { stream, heights: 0..BLOCKS_PER_EPOCH });
+        network.run_for(4).events.push(Event::StreamClosed(stream));
+        network.run_for(1);
+    }
+    assert_eq!(network.get_status().saved_height, None);
+}
+
+#[test]
+fn saved_height_stays_if_a_fetch_leaves_no_socket_for_a_recount_or_an_audit() {
+    const DELAYED: Behavior = Late(Duration::from_millis(500));
+    let mut network = Network::with_config(1, create_inventory(0..BLOCKS_PER_EPOCH), |config| {
+        (config.coding.min_saved_slices, config.peering.max_outbound_count) = (150, 32)
+    });
+    network.answers_pings = true;
+    network.add_holders(0..1, Honest);
+    assert_eq!(add_listeners(&mut network, 1..200, Honest).run_for(60).pruned_epochs, [0]);
+    // Each fetch makes progress, so it replaces no peer.
+    network.listeners.values_mut().for_each(|(_, behavior)| *behavior = DELAYED);
+    network.behaviors.insert(ConnectionId(1), DELAYED);
+    network
+        .events
+        .extend(network.behaviors.keys().skip(1).map(|&connection| Event::Disconnected(connection)));
+    network.step = Duration::from_millis(100);
+    for stream in (1..=600).map(StreamId) {
+        if stream == StreamId(10) {
+            network.protocol.request_audit(Some(0));
+        }
+        network.events.push(Event::StreamOpened { stream, heights: 0..BLOCKS_PER_EPOCH });
+        assert_eq!(network.run_for(1).get_status().saved_height, Some(BLOCKS_PER_EPOCH - 1), "{stream:?}");
+        network.events.push(Event::StreamClosed(stream));
+    }
+}
+
+#[test]
+fn audit_of_an_epoch_that_few_holders_have_does_not_condemn_the_others() {
+    for (holder_count, expected_height) in [(10, Some(BLOCKS_PER_EPOCH - 1)), (4, None)] {
+        let inventory = Inventory {
+            slice_epochs: create_set(0..2),
+            saved_epochs: create_set(0..1),
+            ..create_inventory(BLOCKS_PER_EPOCH..2 * BLOCKS_PER_EPOCH)
+        };
+        let mut network = Network::new(2, inventory);
+        network.answers_pings = true;
+        network.add_holders(0..holder_count, Honest).edit_announcements(|announcement| {
+            if announcement.slice > 0 {
+                announcement.slice_epochs.remove(1..2);
+            }
+        });
+        network.protocol.request_audit(Some(1));
+        let Status { saved_height, coverage, .. } = network.run_for(90).get_status();
+        assert_eq!((coverage.audit_count, saved_height), (1, expected_height));
+        assert_eq!(
+            coverage.coverage_alarm.is_some(),
+            expected_height.is_none(),
+            "{:?}",
+            coverage.coverage_alarm
+        );
+    }
 }
 
 #[test]

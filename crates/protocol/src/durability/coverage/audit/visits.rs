@@ -228,6 +228,24 @@ impl Audit {
         }
     }
 
+    /// Records the claims of the holders that cannot be sampled, since they lack the audited epoch. Without them, an epoch
+    /// that few nodes have would show every other as not saved.
+    pub(super) fn update_other_holders(&mut self, node: &NodeState, peering: &Peering, fetcher: &Fetcher) {
+        for (_, peer) in fetcher.peers.iter().filter(|(_, peer)| !self.keys.contains(&peer.info.key)) {
+            let epochs = &peer.announcement.slice_epochs;
+            self.other_holders.remove(&peer.info.key);
+            if epochs.first().is_some_and(|epochs| peer.has_durable_slice(epochs.start))
+                && !peer.has_slice(self.epoch)
+                && super::is_dialable(peering, peer)
+                && self.other_holders.len() < get_size_limit(node)
+            {
+                // It is then no duplicate, and takes no slice id and no quota from a holder of the audited epoch.
+                let holder = Holder { response: Response::Unresponsive, ..describe_claim(peering, peer) };
+                self.other_holders.insert(peer.info.key, (holder, epochs.clone()));
+            }
+        }
+    }
+
     /// Whether a known peer has yet to announce its holdings, or has disconnected before its sample.
     pub(super) fn has_unvisited_peer(&self, peering: &Peering, fetcher: &Fetcher) -> bool {
         let is_sampling = self.kind == AuditKind::Sampling;
