@@ -340,7 +340,8 @@ impl Saver {
                 blame_false_droplet(node, peering, fetcher, actions, (source, epoch), None, reason);
             }
         }
-        if self.challenges[&epoch].needs_own_deliveries {
+        // A later challenge of the epoch may need its own deliveries, also if this one does not.
+        if !honest_senders.is_empty() {
             node.proofs.record_deliveries(node.now.monotonic, Some(epoch), honest_senders.iter().copied());
         }
         // Those droplets may complete the proofs of the other epochs too.
