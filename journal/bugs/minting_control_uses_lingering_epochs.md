@@ -7,4 +7,6 @@
 - **Fix:** the control's newcomer starts at 60 s, not 25 s, after the last lingering epoch has closed. The run with minting stays, and is repeated with that start.
   It is stricter: the newcomer requests no relayed symbol at 60 s, and 66 at 25 s. The control also passes with the seeds 1 to 4. The product is unchanged.
 - **Cost:** one more simulation in that test.
-- **Not checked:** `scenarios/churn/replace-without-minting.toml` has the same premise, with a newcomer 8 s after the churn.
+- **The same mistake** was in `scenarios/churn/replace-without-minting.toml`, and it passed nevertheless. Its newcomer, 8 s after the churn, got all 104 MB in
+  2.3 s, and was unready only because it awaited raw epochs that no honest node had. It now starts 38 s after the churn, resolves 35 MB and delivers no block.
+  Both runs were in the simulator, with ticks of 5 and 10 ms.
