@@ -30,7 +30,7 @@ mostly wait. All need about 30,000 CPU s. The longest take 14 to 18 minutes, and
 
 ## Failures on loaded cores
 
-None of these is fixed, and no limit of a script was changed.
+No limit of a script was changed. [Later runs](#later-runs-on-loaded-cores) explain some of these.
 
 | Script | Failed runs | What was seen |
 | --- | --- | --- |
@@ -40,6 +40,14 @@ None of these is fixed, and no limit of a script was changed.
 | `released_versions` | 1 of 2 | It counted one error in the mixed network, and reached its own timeout before it printed that. |
 | `coverage_verdicts_agree` | 1 of 2 | Before the script's own timeout, `verify --network` found 230 of 239 slices and exited 3, and one of 280 nodes reported `at_risk`. |
 | Scenario `churn/replace` | 1 of 2 | With about 7 cores, 154 joiners stayed 50 s behind, with no violation. It passed on 24. Each run took about 1,400 CPU s. |
+
+## Later runs on loaded cores
+
+| Script | Runs | Result |
+| --- | --- | --- |
+| `false_droplets_scratch_full` | 1 failed before the fix, 1 passed after it | [A bug of the shutdown](bugs/solver_delays_shutdown.md). |
+| `upload_socket_buffers` | 2 of 10 had a 503, one of them with fbac5cc6 | A build that logs each refusal got none beside 3 or 10 other busy processes on its core, and one beside 60. That upload had lagged by 41 ms, and then sent less than one buffer in 1.96 s. The [documented rule](manual-details.md#api-limits) refuses it. The client's 120 Python threads were starved; a stall of TCP was not ruled out. One run timed out, and one with the larger dev build took 65 MiB. |
+| `route_change` | 3 of 3 passed | The script makes its delay by cross traffic from Python. Under load the round trip was 228, 0, 151, 223, 45 and 226 ms in one minute, and so no fixed route. The followers kept up, and the failure is still unexplained. |
 
 ## The final run
 

@@ -213,7 +213,7 @@ def check_released_versions() -> Verdict:
     errors: list[str] = []
     for check in (check_posted_directories, check_sparse_directories, check_mixed_network, check_five_bundles):
         errors += check()
-        log_progress(f"after {check.__name__}: {len(errors)} errors")
+        log_progress(f"after {check.__name__}: {errors=}")
     return Verdict(not errors, "; ".join(errors) or "all blocks and certificates of each release are returned")
 
 
