@@ -48,6 +48,7 @@ No limit of a script was changed. [Later runs](#later-runs-on-loaded-cores) expl
 | `false_droplets_scratch_full` | 1 failed before the fix, 1 passed after it | [A bug of the shutdown](bugs/solver_delays_shutdown.md). |
 | `upload_socket_buffers` | 2 of 10 had a 503, one of them with fbac5cc6 | A build that logs each refusal got none beside 3 or 10 other busy processes on its core, and one beside 60. That upload had lagged by 41 ms, and then sent less than one buffer in 1.96 s. The [documented rule](manual-details.md#api-limits) refuses it. The client's 120 Python threads were starved; a stall of TCP was not ruled out. One run timed out, and one with the larger dev build took 65 MiB. |
 | `route_change` | 3 of 3 passed | The script makes its delay by cross traffic from Python. Under load the round trip was 228, 0, 151, 223, 45 and 226 ms in one minute, and so no fixed route. The followers kept up, and the failure is still unexplained. |
+| `released_versions` | 1 failed, on about one core | In the mixed network 44 of 140 nodes gave no height within the 3 s of a status request, and the other 96 had the tip. No log had an error. The nodes are too few to save history, so 138 rebuild it raw at once, from all the others. |
 
 ## The final run
 
