@@ -149,3 +149,23 @@ fn status_without_a_block_is_that_of_an_empty_cometbft_node() {
     }
     assert_eq!(status["result"]["sync_info"], expected);
 }
+
+#[test]
+fn client_that_half_closes_gets_the_whole_of_a_streamed_response() {
+    let workspace = Workspace::new(0);
+    let (_, node) = start_source(&workspace);
+    for (method, call_count) in [("header", 3), ("block", 1), ("block", 3)] {
+        let calls =
+            (1..=call_count).map(|height| json!({ "id": height, "method": method, "params": [height] }));
+        let (mut stream, mut response) = (send_request(&node, "", &calls.collect()), String::new());
+        stream.shutdown(std::net::Shutdown::Write).unwrap();
+        // The node also closes the connection after the response, before its timeout for an idle one.
+        stream.set_read_timeout(Some(std::time::Duration::from_secs(20))).unwrap();
+        stream.read_to_string(&mut response).unwrap();
+        assert!(
+            response.ends_with("]\r\n0\r\n\r\n"),
+            "{call_count} calls of {method}: {} bytes",
+            response.len()
+        );
+    }
+}

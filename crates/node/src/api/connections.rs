@@ -6,11 +6,12 @@ use std::future::poll_fn;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::task::Poll;
+use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::http::{Method, Request, StatusCode};
+use http_body_util::BodyExt;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
@@ -198,6 +199,19 @@ pub(super) async fn serve_connections(
     }
 }
 
+/// Lets the connection's task read the end of its input once this is dropped.
+struct DeferralGuard {
+    is_end_deferred: Arc<AtomicBool>,
+    waker: Waker,
+}
+
+impl Drop for DeferralGuard {
+    fn drop(&mut self) {
+        self.is_end_deferred.store(false, Ordering::Relaxed);
+        self.waker.wake_by_ref();
+    }
+}
+
 async fn serve_connection(mut stream: TcpStream, connection: Connection, router: Router) {
     // Without this, a small record can wait for the acknowledgement of the previous one.
     if let Err(error) = stream.set_nodelay(true) {
@@ -219,10 +233,14 @@ async fn serve_connection(mut stream: TcpStream, connection: Connection, router:
         is_end_deferred.store(!is_block_read, Ordering::Relaxed);
         let (response, is_end_deferred) = (router.call(request), is_end_deferred.clone());
         async move {
-            let response = response.await;
-            is_end_deferred.store(false, Ordering::Relaxed);
-            poll_fn(|context| Poll::Ready(context.waker().clone())).await.wake();
-            response
+            let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
+            let guard = DeferralGuard { is_end_deferred, waker };
+            // The closure keeps the guard until the body is dropped.
+            let keep_guard = move |error| {
+                let _guard = &guard;
+                error
+            };
+            response.await.map(|response| response.map(|body| body.map_err(keep_guard)))
         }
     });
     let mut builder = http1::Builder::new();
