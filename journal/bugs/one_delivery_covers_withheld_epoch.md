@@ -41,3 +41,4 @@
 `checks/regressions/one_delivery_covers_withheld_epoch.py`. `no_node_prunes_a_withheld_epoch_of_a_window_of_large_epochs` is expected to fail.
 
 Four tests asserted that one droplet counts for other small epochs, which was the bug. Two now assert it for epochs beyond the budget, one for retries of the same epoch, and the test of the window counts a droplet for each epoch.
+So does the simulation `returning_nodes_decode_no_droplet_beside_a_third_of_liars`, whose nodes now download 0.25 MB of droplets, against a former limit of 0.126.

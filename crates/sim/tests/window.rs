@@ -53,8 +53,9 @@ fn returning_nodes_decode_no_droplet_beside_a_third_of_liars() {
         [0.0; 2],
         "{report}"
     );
-    // Their proofs take one droplet of 6.3 KB from each of the 20 holders that answer, at most.
-    assert!(counters[Counter::DropletBytes] <= 20.0 * 6300.0, "{report}");
+    // The gap displaces four epochs from the window. The proof of each takes one droplet of 6.3 KB from each of the 20
+    // holders that answer, at most.
+    assert!(counters[Counter::DropletBytes] <= 4.0 * 20.0 * 6300.0, "{report}");
 }
 
 #[test]
