@@ -12,11 +12,11 @@ In that run, 60 undialable holders lost readiness. [The fix](bugs/unbounded_slot
 now stay ready, and what that fix and the other bug fixes up to ab801bae cost the p99, the median `download_ratio` and the storage cap.
 
 In that run 135 lost readiness. The [fix of the cap on unsent pieces](bugs/unbounded_slots_starve_followers.md#the-cap-on-unsent-pieces), 0744f12a, and the [exemption of fast clients](bugs/slow_clients_throttle_idle_server.md), 20b2549f,
-have run only on one machine, which cannot hold 6,000 processes. A fourth run asks whether honest undialable holders stay ready with both, and what they cost the p99 of 318 s, the median `download_ratio` of 1.13 and the storage cap.
+had run only on one machine, which cannot hold 6,000 processes. A fourth run asks whether honest undialable holders stay ready with both, and what they cost the p99 of 318 s, the median `download_ratio` of 1.13 and the storage cap.
 
 ## Result
 
-The third run has [its own section](#the-run-of-ab801bae). One run each, with the first table's machines and faults. The two new runs used 350 and 359 core-hours.
+The [third run](#the-run-of-ab801bae) and the [fourth](#the-run-of-1b7c7756) have their own sections. One run each, with the first table's machines and faults. The two new runs used 350 and 359 core-hours.
 
 | | fbac5cc6 | 0a1b9987 | 161e22b3 | Target |
 | --- | --- | --- | --- | --- |
@@ -145,6 +145,83 @@ Not measured: the proofs of epoch 2, which wait until the load ends, and so bega
 The runs differ by 58 commits and by their machines, so neither difference can be attributed to the fix. Besides the steal time, machines 100, 204, 251, 313 and 325 were at times unreachable from many joiners.
 This run also lasted 423 s instead of 385. [The bug's file](bugs/unbounded_slots_starve_followers.md#on-500-machines) says who lost readiness.
 
+## The run of 1b7c7756
+
+**All holders stay ready, and the run passes every check. The p99 stays at 318 s, so that target is missed,** as is that of the `download_ratio`. One run with the same scenario and machine sizes, for 480 core-hours, of which
+184 went to starting the machines. By a scheduling mistake, the same 25 machines lost power at 112 s instead of 128. The run lasted 445 s.
+
+| | 161e22b3 | ab801bae | 1b7c7756 | Target |
+| --- | --- | --- | --- | --- |
+| Holders that lost readiness | 60 | 135 | **0** | 0 |
+| Limit, s | 192 | 188 | 187 | |
+| Worst group's p99, s | 309 | 318 | **318** | 300 |
+| All joiners, s: p50, p90, last | 277, 292, 310 | 291, 307, 334 | 281, 294, 345 | |
+| Worst group's median `download_ratio` | 1.13 | 1.13 | **1.14** | 1.1 |
+| Joiners over the cap | 0 | 0 | **0** | 0 |
+| Idle honest uplink: before the seal, after it, last minute | 2, 5, 10% | 4, 9, 12% | 2, 5, 13% | |
+| GB from honest nodes to liars, up to the 90% | 110 | 95 | 111 | |
+| Steal time on the holders' machines, 80 to 300 s | 4% | 19% | 7% | |
+
+The p99 is 1.70 times the limit, which is counted as [before](stampede-time.md#the-run). The run differs from ab801bae by 41 commits and by its machines. 161e22b3 is nearer in steal time: against it, the median joiner is 4 s slower and
+the p90 2 s, which one run cannot tell from noise. The gain over ab801bae may be only the lower steal time. That does not explain the holders, since 161e22b3 lost 60 with less of it, and
+[their counters moved as predicted](bugs/unbounded_slots_starve_followers.md#the-fix-on-500-machines). 0744f12a and 20b2549f were not run separately.
+
+### Where the time goes
+
+Seconds from a joiner's start: p50, p90, last. The tail from the p90 is 51 s, against 27. The single requests are new blocks: a holder lags by 2 at the median, 3 at the p99 and 5 at most.
+
+| Phase | newcomer | returning | undialable-newcomer | undialable-returning | All |
+| --- | --- | --- | --- | --- | --- |
+| Headers | 1, 2, 4 | 1, 2, 12 | 2, 3, 13 | 1, 2, 16 | 1, 2, 16 |
+| 100 peers | 2, 4, 13 | 3, 9, 20 | 5, 13, 24 | 4, 15, 23 | 4, 14, 24 |
+| Epoch 0 delivered | 82, 181, 221 | 1, 1, 2 | 210, 233, 322 | 0, 1, 2 | 1, 206, 322 |
+| Epoch 1 delivered | 263, 288, 319 | 263, 286, 333 | 280, 292, 322 | 284, 294, 336 | 280, 293, 336 |
+| Epoch 2 delivered, or ready | 263, 289, 328 | 264, 287, 341 | 281, 293, 333 | 285, 295, 344 | 281, 294, 344 |
+| Ready | 263, 289, 332 | 264, 287, 342 | 281, 293, 337 | 285, 295, 345 | 281, 294, 345 |
+
+Shares of a node's time up to 359 s of the run, when 90% were ready. A joiner's own work is 14 to 32% of its time. For the rest it waits for peers' uplinks.
+
+|  | newcomer | returning | undialable-newcomer | undialable-returning | honest | undialable-honest |
+| --- | --- | --- | --- | --- | --- | --- |
+| Computing, of one core | 16.3% | 10.2% | 7.7% | 6.1% | 7.3% | 3.3% |
+| Threads in the run queue | 26.7% | 18.0% | 16.0% | 13.6% | 10.5% | 7.8% |
+| Sending, of the uplink | 92.8% | 95.0% | 94.9% | 96.2% | 98.6% | 95.2% |
+| Receiving, of the downlink | 15.2% | 9.2% | 12.9% | 8.0% | 3.7% | 3.3% |
+| Any task of the machine on disk | 0.2% | 0.2% | 0.2% | 0.2% | 0.3% | 0.3% |
+| At the tip, and not ready | 0.0% | 0.0% | 0.0% | 0.0% |  |  |
+| Lacking headers | 0.4% | 0.5% | 0.6% | 0.4% |  |  |
+| Lacking only newer blocks | 0.4% | 0.4% | 0.3% | 0.3% |  |  |
+| Lacking sealed epochs | 99.2% | 99.1% | 99.1% | 99.3% |  |  |
+
+| Uplinks | MB/s | Run, s | To joiners | To holders | To liars | Unattributed | Idle |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| honest | 901 | 80 to 200 | 34% | 47% | 14% | 4% | 1% |
+| honest | 901 | 200 to 300 | 31% | 47% | 16% | 4% | 2% |
+| honest | 901 | 300 to 359 | 36% | 39% | 16% | 4% | 5% |
+| undialable-honest | 2631 | 80 to 200 | 73% | 19% | 5% | 1% | 2% |
+| undialable-honest | 2631 | 200 to 300 | 70% | 18% | 4% | 1% | 6% |
+| undialable-honest | 2631 | 300 to 359 | 46% | 15% | 13% | 4% | 22% |
+| All | 6033 | 80 to 200 | 76% | 16% | 5% | 2% | 2% |
+| All | 6033 | 200 to 300 | 72% | 16% | 5% | 2% | 5% |
+| All | 6033 | 300 to 359 | 57% | 16% | 10% | 4% | 13% |
+
+The holders' total share is nearly unchanged, but new blocks moved to the dialable uplinks: 47% of those until 300 s, against 23 to 26%, and 18 to 19% of the undialable ones, against 26 to 27%. Joiners so get half as much from dialed holders, and more from
+the others. **Liars get 14 to 16% of the dialable uplinks, against 4 to 6%.** They probably request new pieces as followers do, which was not traced. Their share of all honest uplinks rose by at most one point.
+
+### Why the last ones were last
+
+53 joiners took over 300 s, and the p99 of all is 307 s. The last 20 were on 7 of the 210 joiners' machines:
+
+| Machines | Joiners of the last 20 | Ready, s | Cause |
+| --- | --- | --- | --- |
+| 349 | 10, with the last nine | 310 to 345 | Its cores were 1% idle from 320 to 400 s, while its ten nodes finished their epochs. |
+| 296 | 3 | 308 to 314 | Its cores were 8% idle from 80 to 340 s, against 37% for the median joiner. |
+| 323, 324, 375, 394, 413 | 7 | 309 to 322 | Their tunnels lacked links at 100 s, as those of 17 machines did; two others did at the end. Their cores were at least 36% idle. |
+
+The worst group's p99 is its fourth slowest node, and those four were on machines 349, 394 and 323. So the machines probably account for the last 15 to 20 s of it. The rest is [the full uplinks](#what-stands-in-the-way): the p90 is only 6 s under the target.
+
+Not measured: the proofs of epoch 2, and later commits. Of those, 127099db restores the cap on unsent pieces beside a single client for history. Undialable newcomers still download up to 1.8 times history, which was not traced.
+
 ## Data
 
-`scenarios/scale/reports/` has `home-stampede.json.xz` and `home-stampede-samples.json.xz` of ab801bae. The earlier runs' files have their commits in their names. `experiments/tabulate_stampede.py` prints these tables and further ones.
+`scenarios/scale/reports/` has `home-stampede.json.xz` and `home-stampede-samples.json.xz` of 1b7c7756. The earlier runs' files have their commits in their names. `experiments/tabulate_stampede.py` prints these tables and further ones.

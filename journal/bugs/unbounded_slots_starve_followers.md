@@ -84,3 +84,20 @@ At fbac5cc6, idle undialable uplinks made up for the cap. The capped rate was 5 
 **A fixed threshold of 1 s** for slow clients left pieces of 256 KiB with 12 to 38%, since a full uplink makes every client that slow. The two rows above had that threshold.
 **No cap beside a single client for history** was landed first. Two connections have their share there anyway, and the shift in timing failed stall seed 302: a follower's first source and three draws, 6 s apart, delivered
 nothing, so it verified nothing for 30.3 s against a limit of 30. An honest source then took 0.4 s. The narrower rule passes that seed, but such a run of draws [remains possible](draws_pick_drippers_in_a_row.md).
+
+## The fix on 500 machines
+
+**No holder lost readiness** in [one run of 1b7c7756](../stampede-time-2.md#the-run-of-1b7c7756). The prediction was that the dialable holders' rate to followers would leave its plateau, and that undialable holders would catch up
+through their dialed peers, with no more introduced ones. Both held. The rows are medians from 120 to 200 s, from the samples before their reduction, so they differ slightly from the tables above.
+
+| | ab801bae | 1b7c7756 |
+| --- | --- | --- |
+| KB/s that a dialable holder sends to holders, on 4 to 6, 9 to 14 and 22 to 40 Mbit/s | 215, 394, 566 | 350, 765, 1,658 |
+| The same of an undialable holder | 234, 426, 790 | 173, 255, 473 |
+| KB/s that an undialable holder receives from dialed holders; from introduced ones | 93; 271 | 215; 166 |
+| Its dialed holders that send, of 23 | 5.7 | 10.4 |
+| Its introduced holders | 11 | 10 |
+| Its lag in blocks during the whole join: p50, p99, most | 4, 16, 25 | 2, 3, 5 |
+
+**Cost:** liars get 14 to 16% of the dialable holders' uplinks instead of 4 to 6%, and joiners 31 to 36% instead of 57 to 67%. The undialable uplinks make up for that: the joiners' p99 is 318 s in both runs.
+Steal time was 7% against 19%, so a cost of about 10 s at the median could be hidden.
