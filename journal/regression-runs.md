@@ -49,6 +49,8 @@ No limit of a script was changed. [Later runs](#later-runs-on-loaded-cores) expl
 | `upload_socket_buffers` | 2 of 10 had a 503, one of them with fbac5cc6 | A build that logs each refusal got none beside 3 or 10 other busy processes on its core, and one beside 60. That upload had lagged by 41 ms, and then sent less than one buffer in 1.96 s. The [documented rule](manual-details.md#api-limits) refuses it. The client's 120 Python threads were starved; a stall of TCP was not ruled out. One run timed out, and one with the larger dev build took 65 MiB. |
 | `route_change` | 3 of 3 passed | The script makes its delay by cross traffic from Python. Under load the round trip was 228, 0, 151, 223, 45 and 226 ms in one minute, and so no fixed route. The followers kept up, and the failure is still unexplained. |
 | `released_versions` | 1 failed, on about one core | In the mixed network 44 of 140 nodes gave no height within the 3 s of a status request, and the other 96 had the tip. No log had an error. The nodes are too few to save history, so 138 rebuild it raw at once, from all the others. |
+| `command_pairs`, networks of 130 nodes | 260 of 261 cases passed | One archive's node had not exited 10 s after SIGTERM, while those 140 nodes shared its three cores. Its other steps took 34 s, against 5 s for a whole case before. Alone, the case took 3 s. |
+| `certificates_over_the_cap_are_coded_and_survive_a_40_percent_loss` | 2 were stopped | On three cores, its 220 nodes took 92 s to start and 307 CPU s in all, and had not passed the wait for shards 72 s later. No cause beyond that was sought. |
 
 ## The final run
 
