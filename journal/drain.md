@@ -89,7 +89,7 @@ bodies, the node stops serving its peers and reads the data back. A successor co
 | Successors | Who must pass | What each sends back |
 | --- | --- | --- |
 | Up to 16 named ones | All | Everything |
-| None named | Most of the known peers, also counting those that are down, or 16 dialed subnets and more if some fail | A sample of a few MB |
+| None named | Most of the known peers, also counting those that are down, or 16 dialed subnets and more if some fail | A sample of a few MB, or everything if only one peer claims it |
 
 Name successors in a small network, where retired nodes soon outnumber the others. A successor syncs its disk before it sends anything back.
 A node of 0.2.0 can be a successor, but syncs only once a minute, so wait that long before you delete the directory. It does not fetch an

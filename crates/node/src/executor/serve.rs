@@ -49,7 +49,8 @@ pub(super) fn read_cached_response(
     payload.filter(|_| context.store.find_unlinked_pin().is_none())
 }
 
-/// If `is_client_leaving`, bodies and certificates are made durable first, since their other copy is about to be deleted.
+/// If `is_client_leaving`, bodies and certificates are made durable first, and the files of bodies are checked, since their
+/// other copy is about to be deleted.
 pub(super) fn serve_request(
     context: &Context,
     request: Request,
@@ -61,7 +62,19 @@ pub(super) fn serve_request(
             Request::Bodies { .. } | Request::BodyPiece { .. } | Request::Certificates { .. }
         );
     let sync_result = if needs_sync { context.store.sync() } else { Ok(()) };
-    match sync_result.and_then(|()| read_response(context, request)) {
+    let checked_heights = match request {
+        Request::Bodies { ref heights } if is_client_leaving => Some(heights.clone()),
+        Request::BodyPiece { height, .. } if is_client_leaving => Some(height..height.saturating_add(1)),
+        _ => None,
+    };
+    let result = sync_result.and_then(|()| read_response(context, request)).and_then(|payload| {
+        // Only a request with a payload has valid heights.
+        if let Some(heights) = checked_heights.filter(|_| payload.is_some()) {
+            context.store.check_block_files(heights)?;
+        }
+        Ok(payload)
+    });
+    match result {
         Ok(payload) => payload.ok_or(Refusal::Unavailable),
         Err(error @ StoreError::Io { .. }) => {
             tracing::debug!("cannot serve a request: {error}");

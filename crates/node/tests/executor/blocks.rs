@@ -191,3 +191,14 @@ fn header_batch_with_excess_counts_is_a_lie_before_its_items_are_decoded() {
         assert!(matches!(&result, Err(JobError::Lie(reason)) if reason.contains(&expected)), "{result:?}");
     }
 }
+
+#[test]
+fn leaving_client_gets_no_body_whose_log_or_header_pack_is_deleted() {
+    let (chain, request) = (Chain::new(), Request::Bodies { heights: 1..5 });
+    for name in ["raw/0000000000.log", "headers/0000000000.pack"] {
+        let mut harness = Harness::with_blocks(&chain);
+        assert_eq!(harness.serve_client(request.clone(), true), Ok(chain.concatenate_bodies(1..5)));
+        std::fs::remove_file(harness.directory.path().join(name)).unwrap();
+        assert_eq!(harness.serve_client(request.clone(), true).err(), Some(Refusal::Unavailable), "{name}");
+    }
+}

@@ -290,13 +290,17 @@ impl Harness {
     }
 
     pub fn serve_request(&mut self, request: Request) -> Result<Vec<u8>, Refusal> {
+        self.serve_client(request, false)
+    }
+
+    pub fn serve_client(&mut self, request: Request, is_client_leaving: bool) -> Result<Vec<u8>, Refusal> {
         let group = cistern_protocol::ClientGroup::from_ip([127, 0, 0, 1].into());
         match self.run_job(Job::Serve {
             connection: SOURCE,
             group,
             id: RequestId(1),
             request,
-            is_client_leaving: false,
+            is_client_leaving,
         }) {
             Outcome::Served { connection: SOURCE, id: RequestId(1), result } => {
                 result.map(|payload| payload.to_vec())

@@ -1,4 +1,4 @@
-//! Finds an archive that is no seed, and finds it again after its restart. Without one, the join uses raw copies.
+//! Finds an archive that is no seed, and finds it again after its restart. Without one, the node uses raw copies.
 
 use std::time::Duration;
 
@@ -7,6 +7,8 @@ use rangemap::RangeSet;
 
 use super::manifests::ARCHIVE_OUTAGE_TIME;
 use crate::peers::{HolderSearch, Peering};
+use crate::ranges::subtract_ranges;
+use crate::state::config::Role;
 use crate::state::fetcher::Fetcher;
 use crate::state::node::NodeState;
 use crate::state::raw_offers::{find_common_heights, find_raw_majority_epochs};
@@ -18,6 +20,7 @@ const SEARCH_INTERVAL: Duration = Duration::from_secs(10);
 const OFFERED_SEARCH_INTERVAL: Duration = Duration::from_secs(60);
 /// The first search may end before the archive is found.
 const MIN_FAILED_SEARCH_COUNT: u32 = 2;
+const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub(crate) struct ArchiveSearch {
@@ -30,6 +33,9 @@ pub(crate) struct ArchiveSearch {
     /// When the first search since that droplet ended, and the searches that have ended since an archive was connected.
     first_search_ended_at: Option<Duration>,
     failed_search_count: u32,
+    /// The result of `find_uncopied_epoch`, and when to compute it again.
+    uncopied_epoch: Option<u64>,
+    review_at: Duration,
 }
 
 impl ArchiveSearch {
@@ -67,7 +73,7 @@ impl ArchiveSearch {
         if has_timed_out {
             return epochs;
         }
-        &epochs & &node.local.iter_contained_epochs(&find_common_heights(node, fetcher)).collect()
+        &epochs & &find_common_epochs(node, fetcher)
     }
 
     /// `droplet_count` is the number of droplets that the slice join has verified.
@@ -82,16 +88,21 @@ impl ArchiveSearch {
     ) {
         self.update_archived_epochs(node, has_joined, droplet_count);
         node.raw_archived_epochs = self.find_raw_epochs(node, peering, fetcher);
-        let Some(epoch) = find_missing_epoch(node, &node.list_declared_epochs()) else {
+        let now = node.get_time();
+        if now >= self.review_at {
+            (self.uncopied_epoch, self.review_at) =
+                (find_uncopied_epoch(node, peering, fetcher), now + REVIEW_INTERVAL);
+        }
+        // Only a join can tell a false claim to be an archive, by the droplets that do not arrive.
+        let uncopied_epoch = self.uncopied_epoch.filter(|&epoch| !is_archive_connected(fetcher, epoch));
+        let Some(epoch) = find_missing_epoch(node, &node.list_declared_epochs()).or(uncopied_epoch) else {
             // The raw copies of a join that has used them are completed after its slices.
             if node.raw_archived_epochs.is_empty() {
                 (self.first_search_ended_at, self.failed_search_count) = (None, 0);
             }
             return (self.search, self.idle_since) = (None, None);
         };
-        let now = node.get_time();
-        let is_offered =
-            fetcher.peers.iter().any(|(_, peer)| peer.announcement.archived_epochs.contains(&epoch));
+        let is_offered = is_archive_connected(fetcher, epoch);
         if is_offered {
             self.failed_search_count = 0;
         }
@@ -108,6 +119,25 @@ impl ArchiveSearch {
             }
         }
     }
+}
+
+fn is_archive_connected(fetcher: &Fetcher, epoch: u64) -> bool {
+    fetcher.peers.iter().any(|(_, peer)| peer.announcement.archived_epochs.contains(&epoch))
+}
+
+/// The epochs that most connected peers offer raw.
+fn find_common_epochs(node: &NodeState, fetcher: &Fetcher) -> RangeSet<u64> {
+    node.local.iter_contained_epochs(&find_common_heights(node, fetcher)).collect()
+}
+
+/// Returns the first epoch that a full node leaves to an archive, although most holders and most connected peers keep it raw.
+fn find_uncopied_epoch(node: &NodeState, peering: &Peering, fetcher: &Fetcher) -> Option<u64> {
+    let epochs = subtract_ranges(&node.list_archived_epochs(), node.local.get_complete_raw_epochs());
+    if node.local.role != Role::Full || epochs.is_empty() {
+        return None;
+    }
+    let raw_epochs = &find_raw_majority_epochs(node, peering, fetcher) & &find_common_epochs(node, fetcher);
+    (&epochs & &raw_epochs).first().map(|epochs| epochs.start)
 }
 
 /// Returns the first of `epochs` whose slice the node lacks.

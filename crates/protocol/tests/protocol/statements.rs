@@ -302,3 +302,8 @@ fn joiner_does_not_wait_for_an_absent_archive_if_its_peers_keep_history_raw() {
     let elapsed = find_first_fetch_time(&replica, &replica, &raw_heights, Duration::from_mins(2));
     assert!(elapsed >= Some(Duration::from_secs(10)), "{elapsed:?}");
 }
+
+/// Returns `inventory` with a statement that all history is archived.
+pub fn declare_archive(inventory: &Inventory) -> Inventory {
+    create_archived_replica().create_inventory(inventory)
+}

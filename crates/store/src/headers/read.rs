@@ -211,6 +211,17 @@ impl HeaderStore {
         self.rewrite_partial_segments()
     }
 
+    /// Like [`scrub_structure`](Self::scrub_structure), but reads only the frame headers of the segments of `heights`.
+    pub fn scrub_frames(&self, heights: Range<u64>) -> Result<()> {
+        let segment_count = self.get_complete_segment_count();
+        for (index, _) in split_heights(heights).filter(|&(index, _)| index < segment_count) {
+            let pack = index / PACK_SEGMENT_COUNT;
+            let result = self.packs.scrub_structure(pack, Some(index..index + 1));
+            result.map_err(|error| self.record_damage(error, pack, None))?;
+        }
+        Ok(())
+    }
+
     /// Checks the checksums of the segments that contain `heights`.
     pub fn scrub_segments(&self, heights: Range<u64>) -> Result<()> {
         let results =

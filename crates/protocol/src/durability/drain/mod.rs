@@ -180,6 +180,10 @@ impl Drain {
         actions: &mut Actions,
     ) {
         let now = node.get_time();
+        let is_sampled = self.is_sample_sufficient(peering, fetcher);
+        if !is_sampled {
+            self.readbacks.values_mut().for_each(Readback::discard_sample);
+        }
         if now >= self.review_at {
             self.review_at = now + REVIEW_INTERVAL;
             self.update_custody(node);
@@ -210,11 +214,18 @@ impl Drain {
                 .readbacks
                 .entry(source)
                 .or_insert_with(|| Readback::new(peering.get_record(source).cloned()));
-            readback.send_requests(node, fetcher, actions, &self.custody, source, self.successors.is_empty());
+            readback.send_requests(node, fetcher, actions, &self.custody, source, is_sampled);
         }
         if std::mem::replace(&mut self.is_challenging, is_challenging) && !is_challenging {
             self.readbacks.values_mut().for_each(Readback::void_open_requests);
         }
+    }
+
+    /// A sample misses most damage, so it suffices only if several peers make up the quorum.
+    fn is_sample_sufficient(&self, peering: &Peering, fetcher: &Fetcher) -> bool {
+        let claimants = (self.list_candidates(peering, fetcher).into_iter())
+            .filter(|(_, peer)| !peer.has_storage_role && self.claims_custody(peer));
+        self.successors.is_empty() && claimants.take(2).count() + self.visits.len() > 1
     }
 
     /// Continues the readback of a named successor that has reconnected, and ends the others of closed connections.

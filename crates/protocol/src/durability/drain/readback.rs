@@ -53,6 +53,8 @@ pub(super) struct Readback {
     /// The requests that have not passed, each with the size of its response, and its id while it has no verdict.
     queue: VecDeque<(Request, u64, Option<RequestId>)>,
     is_planning: bool,
+    /// Whether the planned bodies and intervals may include omitted ones.
+    has_sampled: bool,
     /// A successor that has failed is asked for everything, or it could refuse until it gets a sample that it holds.
     pub has_failed: bool,
     pub retry_at: Duration,
@@ -91,6 +93,13 @@ impl Readback {
         self.planned_intervals.remove(interval..interval + 1);
     }
 
+    /// Makes the bodies and certificates that a sample has omitted due again.
+    pub(super) fn discard_sample(&mut self) {
+        if std::mem::take(&mut self.has_sampled) {
+            (self.planned_heights, self.planned_intervals) = Default::default();
+        }
+    }
+
     /// The successor could relay the open requests to this node once that serves again.
     pub(super) fn void_open_requests(&mut self) {
         self.queue.iter_mut().for_each(|(.., id)| *id = None);
@@ -126,6 +135,7 @@ impl Readback {
         is_sampled: bool,
     ) {
         let Some(peer) = fetcher.peers.get(source) else { return };
+        self.has_sampled |= is_sampled;
         // A sample only tests a claim, and only an equal weight claims these certificates.
         let has_same_certificates =
             peer.announcement.certificate_weight == node.local.certificates.total_weight;

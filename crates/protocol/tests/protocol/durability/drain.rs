@@ -221,3 +221,23 @@ fn successor_announces_fetched_bodies_to_the_leaving_peer_that_has_them() {
     network.publish_inventory();
     assert_eq!(network.run_for(11).last_announcement.raw_heights, create_set(0..2));
 }
+
+#[test]
+fn only_peer_of_a_default_drain_must_send_every_body_back() {
+    const END_HEIGHT: u64 = 50 * BLOCKS_PER_EPOCH;
+    for (peer_count, expected) in [(1, true), (3, false)] {
+        let inventory = Inventory { slice_epochs: create_set(0..50), ..create_inventory(0..END_HEIGHT) };
+        let mut network = Network::new(50, inventory);
+        network.answers_pings = true;
+        // Peers then answer queries, with no record.
+        network.listeners.insert(1, (1, Honest));
+        network.protocol.start_drain(Vec::new());
+        let tip = network.stored.tip;
+        network
+            .add_raw_holders(0..peer_count, Honest)
+            .edit_announcements(|announcement| announcement.tip = tip);
+        let status = network.run_for(60).protocol.get_drain_status();
+        assert!(status.is_drained, "{peer_count} peers: {status:?}");
+        assert_eq!(network.requests.contains(&Request::Bodies { heights: 0..END_HEIGHT }), expected);
+    }
+}

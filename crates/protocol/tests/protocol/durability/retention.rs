@@ -726,3 +726,19 @@ fn untried_addresses_do_not_keep_a_storage_node_from_acting_as_a_full_node() {
         assert_eq!(network.get_status().acting_role, Role::Full, "{raw_holder_count}");
     }
 }
+
+#[test]
+fn slice_holder_fetches_the_epochs_of_an_absent_archive_only_from_a_raw_majority() {
+    for (archive_count, raw_count, coded_count, expected) in
+        [(0, 1, 0, true), (0, 2, 1, true), (0, 1, 2, false), (1, 1, 0, false)]
+    {
+        let mut network = Network::new(1, crate::statements::declare_archive(&create_inventory(0..0)));
+        (network.answers_pings, network.dial_failure) = (true, Some(DialFailure::Rejected));
+        network.step = Duration::from_millis(200);
+        network.add_records(10..11).add_raw_holders(0..archive_count, Honest);
+        network.edit_announcements(|announcement| announcement.slice = ARCHIVE_SLICE);
+        network.add_raw_holders(0..raw_count, Honest).add_holders(raw_count..raw_count + coded_count, Honest);
+        let has_bodies = !network.run_for(900).inventory.raw_heights.is_empty();
+        assert_eq!(has_bodies, expected, "{archive_count} archives, {raw_count} raw, {coded_count} coded");
+    }
+}
