@@ -5,12 +5,13 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::num::NonZeroU64;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use cistern_ledger::reference::ChainBuilder;
 use cistern_ledger::{ChainParameters, rotating, verify_proof, write_record};
 
+use crate::resources::prepend_shell_command;
 use crate::support::{RunningNode, Workspace, create_command, run_expecting, wait_until};
 
 const MEMORY_LIMIT_BYTES: u64 = 256 << 20;
@@ -149,6 +150,31 @@ fn silent_connections_are_replaced_and_an_open_stream_is_not() {
     for (from, mut response) in streams {
         workspace.chain.assert_stream(&response.body_mut().read_to_vec().unwrap(), from..10);
     }
+}
+
+#[test]
+fn clients_that_keep_every_connection_busy_do_not_lock_out_another() {
+    let workspace = Workspace::new(0);
+    // It allows 50 connections.
+    let command =
+        prepend_shell_command("ulimit -n 300", &workspace.create_node_command("node --data-dir data"));
+    let node = RunningNode::start(command);
+    let streams = Vec::from_iter((0..50).map(|_| TcpStream::connect(node.api_address).unwrap()));
+    let send_requests = || {
+        for mut stream in &streams {
+            // The node may have closed it.
+            _ = stream.write_all(b"HEAD /v1/ready HTTP/1.1\r\nHost: localhost\r\n\r\n");
+            _ = stream.read(&mut [0; 4096]);
+        }
+    };
+    send_requests();
+    let (stream, start_time) = (send_head(&node, "GET /v1/status", ""), Instant::now());
+    stream.set_read_timeout(Some(Duration::from_millis(10))).unwrap();
+    while stream.peek(&mut [0]).is_err() {
+        assert!(start_time.elapsed() < Duration::from_secs(20), "the new client has no response");
+        send_requests();
+    }
+    assert_eq!(read_status_line(&stream), "HTTP/1.1 200 OK");
 }
 
 #[test]

@@ -1,5 +1,5 @@
 //! Accepts a bounded number of connections. At the bound, a new client replaces the one that has been inactive for
-//! longest, so clients that stop sending or reading cannot lock out the others.
+//! longest, or else the next one to get a response. So neither stalled nor busy clients can lock out the others.
 
 use std::convert::Infallible;
 use std::future::poll_fn;
@@ -10,7 +10,8 @@ use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
 use axum::Router;
-use axum::http::{Method, Request, StatusCode};
+use axum::http::header::CONNECTION;
+use axum::http::{HeaderValue, Method, Request, StatusCode};
 use http_body_util::BodyExt;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
@@ -159,6 +160,7 @@ pub(super) async fn serve_connections(
     let mut tasks = JoinSet::new();
     let mut connections: Vec<(Arc<Mutex<Activity>>, AbortHandle)> = Vec::new();
     let clock = Arc::new(RunningClock::start());
+    let is_client_waiting = Arc::new(AtomicBool::new(false));
     loop {
         while tasks.try_join_next().is_some() {}
         clock.read_time();
@@ -184,9 +186,12 @@ pub(super) async fn serve_connections(
                 && inactive_time >= MIN_INACTIVE_TIME
             {
                 task.abort();
+            } else {
+                is_client_waiting.store(true, Ordering::Relaxed);
             }
             _ = timeout(RETRY_DELAY, tasks.join_next()).await;
         }
+        is_client_waiting.store(false, Ordering::Relaxed);
         let activity = Arc::new(Mutex::new(Activity { last_active_at: clock.read_time(), guard_count: 0 }));
         let connection = Connection {
             activity: activity.clone(),
@@ -195,7 +200,8 @@ pub(super) async fn serve_connections(
             reader_slots: reader_slots.clone(),
             upload_buffer: Arc::new(Mutex::new(upload_budget.create_buffer())),
         };
-        connections.push((activity, tasks.spawn(serve_connection(stream, connection, router.clone()))));
+        let task = serve_connection(stream, connection, router.clone(), is_client_waiting.clone());
+        connections.push((activity, tasks.spawn(task)));
     }
 }
 
@@ -212,7 +218,13 @@ impl Drop for DeferralGuard {
     }
 }
 
-async fn serve_connection(mut stream: TcpStream, connection: Connection, router: Router) {
+/// A response that clears `is_client_waiting` is the connection's last.
+async fn serve_connection(
+    mut stream: TcpStream,
+    connection: Connection,
+    router: Router,
+    is_client_waiting: Arc<AtomicBool>,
+) {
     // Without this, a small record can wait for the acknowledgement of the previous one.
     if let Err(error) = stream.set_nodelay(true) {
         tracing::debug!(%error, "cannot set TCP_NODELAY on an API connection");
@@ -232,6 +244,7 @@ async fn serve_connection(mut stream: TcpStream, connection: Connection, router:
             request.method() != Method::POST && request.uri().path().starts_with("/v1/blocks");
         is_end_deferred.store(!is_block_read, Ordering::Relaxed);
         let (response, is_end_deferred) = (router.call(request), is_end_deferred.clone());
+        let is_client_waiting = is_client_waiting.clone();
         async move {
             let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
             let guard = DeferralGuard { is_end_deferred, waker };
@@ -240,7 +253,11 @@ async fn serve_connection(mut stream: TcpStream, connection: Connection, router:
                 let _guard = &guard;
                 error
             };
-            response.await.map(|response| response.map(|body| body.map_err(keep_guard)))
+            let Ok(mut response) = response.await;
+            if is_client_waiting.swap(false, Ordering::Relaxed) {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            Ok::<_, Infallible>(response.map(|body| body.map_err(keep_guard)))
         }
     });
     let mut builder = http1::Builder::new();

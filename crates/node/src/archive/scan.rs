@@ -29,6 +29,19 @@ struct Scan {
 
 /// Returns the index of all of `config.archive_paths`. After an error, the next call continues near its cause.
 pub(super) fn index_archive(config: &NodeConfig, store: &Arc<Store>) -> Result<ArchiveIndex, ImportError> {
+    let mut damaged_heights = store.get_damaged_header_heights();
+    loop {
+        let result = resume_scan(config, store);
+        let known_heights = &damaged_heights | &store.get_damaged_header_heights();
+        // The next scan starts below the damaged headers that this one has found, and so can restore them.
+        if result.is_ok() || known_heights == damaged_heights {
+            return result;
+        }
+        damaged_heights = known_heights;
+    }
+}
+
+fn resume_scan(config: &NodeConfig, store: &Arc<Store>) -> Result<ArchiveIndex, ImportError> {
     let paths = &config.archive_paths;
     let read_version = |path: &PathBuf| {
         FileVersion::read(path)

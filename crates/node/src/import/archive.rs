@@ -6,7 +6,6 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cistern_code::certificates::get_interval;
 use cistern_code::{Buffer, BufferPool, DropletId, EpochLayout, EpochSummary, LayoutError, VerifiedDroplet};
 use cistern_ledger::{
     BlockId, CHECKPOINT_INTERVAL, Certificate, ChainError, ChainVerifier, Genesis, Header, RecordPrefix,
@@ -397,10 +396,7 @@ impl<'a> ArchiveReader<'a> {
         let (ledger, height) = (&*self.genesis.ledger, prefix.header.height);
         let Err(cause) = check_schedule(ledger, prefix) else { return Ok(()) };
         // A resumed reader has accepted blocks that it has not scanned.
-        if self.scanned_heights.contains(&height)
-            || self.accepted_heights.contains(&height)
-                && self.store.get_interval_summary(get_interval(height)).get_held_heights().contains(height)
-        {
+        if self.scanned_heights.contains(&height) || self.accepted_heights.contains(&height) {
             return Ok(());
         }
         let first_index = self.certificate_search.get_input_count() - self.inputs.len();

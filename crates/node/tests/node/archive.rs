@@ -142,6 +142,33 @@ async fn damaged_certificates_are_restored_from_the_archive() {
 }
 
 #[tokio::test]
+async fn restart_accepts_a_last_file_that_lacks_a_certificate_of_an_earlier_one() {
+    const CHECKPOINT_HEIGHT: usize = 256;
+    let mut network = Network::new();
+    let first_path = write_archive(&network, 0..BLOCK_COUNT);
+    let certificate = network.records[CHECKPOINT_HEIGHT].certificate.take();
+    let paths = [first_path, write_archive(&network, 200..270)];
+    network.records[CHECKPOINT_HEIGHT].certificate = certificate;
+    for _ in 0..2 {
+        let archive = start_archive(&network, &paths, Vec::new()).await;
+        wait_until_readable(&network, &archive).await;
+        stop_node(archive).await;
+    }
+}
+
+#[tokio::test]
+async fn restart_restores_damaged_headers_of_which_the_last_file_repeats_some() {
+    let network = Network::new();
+    let paths = [write_archive(&network, 0..BLOCK_COUNT), write_archive(&network, 100..200)];
+    stop_node(start_archive(&network, &paths, Vec::new()).await).await;
+    let pack_path = &list_files(&network, "pack")[0];
+    let mut bytes = fs::read(pack_path).unwrap();
+    bytes[1000] ^= 1;
+    fs::write(pack_path, bytes).unwrap();
+    wait_until_readable(&network, &start_archive(&network, &paths, Vec::new()).await).await;
+}
+
+#[tokio::test]
 async fn certificate_that_only_an_overlapping_file_has_is_restored() {
     let mut network = Network::new();
     // Each file lacks another certificate, whichever copy is indexed. A restart reads the files again from the last run.

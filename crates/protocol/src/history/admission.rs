@@ -52,7 +52,7 @@ enum Claim {
 pub(crate) struct Admission {
     /// The epochs to fetch whole, in order of priority.
     pub(crate) whole_epochs: Vec<u64>,
-    /// Those of them that have memory only for the read buffer, and so must get no decoder.
+    /// Those of them that have memory at most for the read buffer, and so must get no decoder.
     pub(crate) buffered_epochs: Vec<u64>,
     /// The blocks to fetch by partial reads, in order of priority.
     pub(crate) read_ranges: Vec<Range<u64>>,
@@ -100,7 +100,7 @@ impl Preemption {
 }
 
 /// `store_epochs` are the epochs that the store needs, in order. `raw_epochs` are fetched without a decoder, and so is
-/// an epoch that `is_buffered`.
+/// an epoch that `is_raw_preferred`. Its bodies stay in the read buffer if `can_buffer`.
 pub(crate) fn admit_epochs(
     node: &NodeState,
     fetcher: &Fetcher,
@@ -110,7 +110,8 @@ pub(crate) fn admit_epochs(
     store_epochs: impl Iterator<Item = u64>,
     raw_epochs: &RangeSet<u64>,
     preemption: &Preemption,
-    is_buffered: impl Fn(u64) -> bool,
+    is_raw_preferred: impl Fn(u64) -> bool,
+    can_buffer: impl Fn(u64) -> bool,
 ) -> Admission {
     let local = &node.local;
     let is_postponed =
@@ -160,7 +161,7 @@ pub(crate) fn admit_epochs(
                 && (rebuild.is_complete(window.next_epoch) || local.has_all_bodies(window.next_epoch))
         });
     let rebuilding_count = windows.iter().filter(|window| !window.whole_epochs.is_empty()).count();
-    let (mut decoder_count, mut disk_epoch) = (0, None);
+    let (mut decoder_count, mut disk_epoch, mut raw_epoch) = (0, None, None);
     let buffer_bytes = node.config.payload_limits.body_bytes.min(CONSUMER_BYTES);
     let is_output_epoch = |epoch| windows.iter().any(|window| window.is_output && window.next_epoch == epoch);
     let has_failed_read = |epoch| {
@@ -206,7 +207,8 @@ pub(crate) fn admit_epochs(
         let stream_count = windows.iter().filter(|window| window.next_epoch == epoch).count() as u64;
         if stream_count > 0
             && (buffered_epochs.is_empty() || free_bytes >= buffer_bytes)
-            && is_buffered(epoch)
+            && can_buffer(epoch)
+            && is_raw_preferred(epoch)
         {
             free_bytes = free_bytes.saturating_sub(stream_count * buffer_bytes);
             idle_epochs.extend(is_idle.then_some(epoch));
@@ -229,6 +231,9 @@ pub(crate) fn admit_epochs(
         };
         if whole_epochs.len() == buffered_epochs.len().min(1) || free_bytes >= required_bytes {
             free_bytes = free_bytes.saturating_sub(epoch_bytes);
+        } else if claim == Claim::NextOfStore && whole_epochs == buffered_epochs && is_raw_preferred(epoch) {
+            // The buffers last as long as their consumers take, and raw bodies need none of their memory.
+            raw_epoch = Some(epoch);
         } else if disk_epoch.is_none() && (rebuild.is_on_disk(epoch) || waits_for_output()) {
             disk_epoch = Some(epoch);
         } else {
@@ -262,6 +267,7 @@ pub(crate) fn admit_epochs(
             lingering_epochs.push(epoch);
         }
     }
+    buffered_epochs.extend(raw_epoch);
     Admission {
         whole_epochs,
         buffered_epochs,

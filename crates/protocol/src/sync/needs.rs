@@ -190,7 +190,8 @@ impl Needs {
             store_epochs.iter().copied(),
             &self.window.epochs,
             &self.preemption,
-            |epoch| can_buffer(epoch) && choose_source(self, epoch, &[]).is_raw_preferred,
+            |epoch| choose_source(self, epoch, &[]).is_raw_preferred,
+            can_buffer,
         );
         (self.lingering_epochs, self.disk_epoch, self.reads.spare_bytes) =
             (lingering_epochs, disk_epoch, spare_bytes);
