@@ -63,7 +63,7 @@ fn run_audit(client: &ClientOptions, epoch: Option<u64>) -> Result<()> {
     }
     ensure!(
         fetch_audit_time(client)? != previous_time,
-        "the audit ended with no result, since the node had a local error"
+        "the audit ended with no result: the node had a local error, or reads took the connections that it needs"
     );
     Ok(())
 }

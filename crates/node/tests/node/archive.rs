@@ -145,6 +145,8 @@ async fn damaged_certificates_are_restored_from_the_archive() {
 async fn restart_accepts_a_last_file_that_lacks_a_certificate_of_an_earlier_one() {
     const CHECKPOINT_HEIGHT: usize = 256;
     let mut network = Network::new();
+    let text = format!("{}\n[certificates]\ninterval = 1\n", network.genesis_text);
+    network.genesis.ledger = Genesis::parse(&text).unwrap().ledger;
     let first_path = write_archive(&network, 0..BLOCK_COUNT);
     let certificate = network.records[CHECKPOINT_HEIGHT].certificate.take();
     let paths = [first_path, write_archive(&network, 200..270)];

@@ -52,8 +52,10 @@ enum Claim {
 pub(crate) struct Admission {
     /// The epochs to fetch whole, in order of priority.
     pub(crate) whole_epochs: Vec<u64>,
-    /// Those of them that have memory at most for the read buffer, and so must get no decoder.
+    /// Those of them that have memory only for the read buffer, and so must get no decoder.
     pub(crate) buffered_epochs: Vec<u64>,
+    /// The one of `whole_epochs` that has no memory, and may only be fetched raw into the store.
+    pub(crate) raw_epoch: Option<u64>,
     /// The blocks to fetch by partial reads, in order of priority.
     pub(crate) read_ranges: Vec<Range<u64>>,
     /// Those of `whole_epochs` that only slow consumers claim. They yield to an audit or a repair.
@@ -164,6 +166,7 @@ pub(crate) fn admit_epochs(
     let (mut decoder_count, mut disk_epoch, mut raw_epoch) = (0, None, None);
     let buffer_bytes = node.config.payload_limits.body_bytes.min(CONSUMER_BYTES);
     let is_output_epoch = |epoch| windows.iter().any(|window| window.is_output && window.next_epoch == epoch);
+    let is_streamed = |epoch| windows.iter().any(|window| !window.is_output && window.next_epoch == epoch);
     let has_failed_read = |epoch| {
         !is_output_epoch(epoch)
             && windows
@@ -231,8 +234,11 @@ pub(crate) fn admit_epochs(
         };
         if whole_epochs.len() == buffered_epochs.len().min(1) || free_bytes >= required_bytes {
             free_bytes = free_bytes.saturating_sub(epoch_bytes);
-        } else if claim == Claim::NextOfStore && whole_epochs == buffered_epochs && is_raw_preferred(epoch) {
-            // The buffers last as long as their consumers take, and raw bodies need none of their memory.
+        } else if claim == Claim::NextOfStore
+            && whole_epochs.iter().copied().all(is_streamed)
+            && is_raw_preferred(epoch)
+        {
+            // A turn lasts as long as its consumer takes, and raw bodies need none of its memory.
             raw_epoch = Some(epoch);
         } else if disk_epoch.is_none() && (rebuild.is_on_disk(epoch) || waits_for_output()) {
             disk_epoch = Some(epoch);
@@ -267,9 +273,9 @@ pub(crate) fn admit_epochs(
             lingering_epochs.push(epoch);
         }
     }
-    buffered_epochs.extend(raw_epoch);
     Admission {
         whole_epochs,
+        raw_epoch,
         buffered_epochs,
         read_ranges,
         idle_epochs,

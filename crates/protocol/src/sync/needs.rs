@@ -175,6 +175,7 @@ impl Needs {
         };
         let Admission {
             whole_epochs,
+            raw_epoch,
             buffered_epochs,
             read_ranges,
             idle_epochs,
@@ -201,10 +202,15 @@ impl Needs {
         self.buffered_epochs.clear();
         self.raw_epochs.extend(self.window.epochs.iter().cloned().flatten());
         for epoch in whole_epochs {
-            // A buffered epoch takes no disk space, so the other epochs do not limit it.
-            let fetched_epochs = if buffered_epochs.contains(&epoch) { &[] } else { &self.raw_epochs[..] };
+            // A buffered epoch takes no disk space, so it and the other epochs do not limit each other.
+            let mut fetched_epochs = self.raw_epochs.clone();
+            fetched_epochs
+                .retain(|other| !buffered_epochs.contains(&epoch) && !self.buffered_epochs.contains(other));
             let SourceChoice { is_raw_preferred, is_prunable, has_disk_space, is_queued } =
-                choose_source(self, epoch, fetched_epochs);
+                choose_source(self, epoch, &fetched_epochs);
+            if raw_epoch == Some(epoch) && !is_raw_preferred {
+                continue;
+            }
             if !has_disk_space
                 && is_reserve_exceeded(node, fetcher, epoch, &[], self.are_headers_pending)
                 && is_offered_raw(node, fetcher, epoch)

@@ -167,13 +167,14 @@ fn buffered_streams_do_not_wait_for_the_memory_of_an_epoch() {
 }
 
 #[test]
-fn store_fetches_a_raw_epoch_beside_several_buffered_streams() {
+fn store_fetches_a_raw_epoch_during_the_turn_of_a_stream() {
     let epochs = create_set(0..20);
     let inventory = Inventory { slice_epochs: epochs.clone(), saved_epochs: epochs, ..Inventory::default() };
     let mut network = Network::with_config(20, inventory, |config| {
         (config.coding.epoch_bytes, config.decode_budget_bytes) = (256 << 20, 128 << 20)
     });
     network.add_raw_holders(0..1, Honest).add_records(10..20);
+    network.edit_announcements(|announcement| announcement.raw_heights = create_set(38..40));
     for (id, heights) in (1..).zip([4..6, 10..12]) {
         network.events.push(Event::StreamOpened { stream: StreamId(id), heights });
     }
@@ -182,6 +183,9 @@ fn store_fetches_a_raw_epoch_beside_several_buffered_streams() {
     network.publish_inventory();
     network.run_steps(std::time::Duration::from_millis(900));
     assert_eq!(network.inventory.raw_heights, create_set(38..40));
-    assert_eq!(network.inventory.buffered_heights, [4..6, 10..12].into());
-    assert!(network.opened_epochs.is_empty());
+    assert!(
+        network.opened_epochs.contains(&2) && !network.opened_epochs.contains(&19),
+        "{:?}",
+        network.opened_epochs
+    );
 }
