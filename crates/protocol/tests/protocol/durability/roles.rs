@@ -174,17 +174,17 @@ fn store_fetches_a_raw_epoch_during_the_turn_of_a_stream() {
         (config.coding.epoch_bytes, config.decode_budget_bytes) = (256 << 20, 128 << 20)
     });
     network.add_raw_holders(0..1, Honest).add_records(10..20);
-    network.edit_announcements(|announcement| announcement.raw_heights = create_set(38..40));
+    network.edit_announcements(|announcement| announcement.raw_heights = create_set(0..2));
     for (id, heights) in (1..).zip([4..6, 10..12]) {
         network.events.push(Event::StreamOpened { stream: StreamId(id), heights });
     }
-    network.run_for(1).inventory.slice_epochs.remove(19..20);
-    network.inventory.saved_epochs.remove(19..20);
+    network.run_for(1).inventory.slice_epochs.remove(0..1);
+    network.inventory.saved_epochs.remove(0..1);
     network.publish_inventory();
     network.run_steps(std::time::Duration::from_millis(900));
-    assert_eq!(network.inventory.raw_heights, create_set(38..40));
+    assert_eq!(network.inventory.raw_heights, create_set(0..2));
     assert!(
-        network.opened_epochs.contains(&2) && !network.opened_epochs.contains(&19),
+        network.opened_epochs.contains(&2) && !network.opened_epochs.contains(&0),
         "{:?}",
         network.opened_epochs
     );
