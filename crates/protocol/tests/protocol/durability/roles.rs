@@ -175,10 +175,12 @@ fn store_fetches_a_raw_epoch_during_the_turn_of_a_stream() {
     });
     network.add_raw_holders(0..1, Honest).add_records(10..20);
     network.edit_announcements(|announcement| announcement.raw_heights = create_set(0..2));
-    for (id, heights) in (1..).zip([4..6, 10..12]) {
+    for (id, heights) in (1..).zip([4..5, 10..11]) {
         network.events.push(Event::StreamOpened { stream: StreamId(id), heights });
     }
-    network.run_for(1).inventory.slice_epochs.remove(0..1);
+    // A stream gets its turn once its partial read has failed.
+    assert!((0..20).any(|_| !network.run_for(1).opened_epochs.is_empty()));
+    network.inventory.slice_epochs.remove(0..1);
     network.inventory.saved_epochs.remove(0..1);
     network.publish_inventory();
     network.run_steps(std::time::Duration::from_millis(900));
