@@ -25,6 +25,7 @@ must rest on no manifest key. [Drains](drain.md) have their own entry. The answe
 - **`saved_height` [misses a loss of under a fifth](bugs/saved_height_outlives_holders.md#what-remains)** until an audit. Marks that release 0.3.0 stored for forged copies stay until then.
 - **After a fork,** [nodes of the abandoned branch](bugs/abandoned_holders_count.md) count for `verify` if that branch is the longer one and the genesis file lacks the pin.
 - **Full nodes of 0.3.0 still prune on forged copies.** Upgraded ones keep the epoch, and offer it raw.
+  A second model failed to refute that no fix exists. A script could show it with that release's binary, but the verdict and the deletion are both in that binary.
 
 ## The safe paths still end
 

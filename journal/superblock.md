@@ -58,6 +58,9 @@ identity and in the one certificate file: deleting it turns the first into the s
 without one file is likewise that of a ledger without certificates in that interval, which must return what it holds. No rule can report the first of each pair
 and spare the second. This release deletes nothing there, and a schedule reveals the loss at any later start.
 
+A second model failed to refute that: a deletion changes only the directory's modification time, as each write of a new file and most copies do.
+A script could delete the file, but no release could pass both it and the test of the intact directory.
+
 The dense rule errs the other way for a directory of 43f87ef whose certificates start exactly at an interval. It withholds the earlier blocks until a schedule is declared.
 
 ## As built: the superblock

@@ -113,5 +113,7 @@ What remains:
 
 - A partition that drops SYNs looks like routers. If it hides the honest peers from a node that has not reached them for 10 minutes, the liars are its network.
   The same holds after 10 minutes of handshakes that time out, for peers that it has never reached.
+  A second model found that a test with a simulated clock could show this, and that `is_absent` does tell reached peers from routers, but not from departed ones.
+  Counting them beyond `ABSENCE_TIMEOUT` would fix their case, and stall drains and proofs after ordinary turnover.
 - A liar can report hosts of others that accept TCP and stay silent. With as many such subnets as there are honest witnesses, it delays a proof or a default
   drain for as long as it supplies new ones. Nothing is deleted, and named successors are unaffected.

@@ -13,6 +13,8 @@
 - **Proofs of certificate shards and the audits of a drain** still counted peers with a higher tip beside a conflicting one. They now apply the filter of a challenge
   (`holders_on_a_longer_branch_prove_no_bundle_beside_a_conflicting_peer`).
 - **What remains:** if the genesis file lacks the pin, nothing says which branch is abandoned, and a peer whose tip is above the checked headers counts.
+- **A fix seems possible,** as a second model read, if the checked headers pass the fork: `BranchFilter` could ask such a peer for its header at the store's own tip, as it does
+  at the pin. It was not built, and the script below could show the bug with a longer abandoned branch and no pin.
 - **Cost:** a peer whose tip is not among the newest waits for one read of the store. With a pin, `verify --archive` downloads the later headers, and waits one `--timeout-s` on a halted chain.
 - **Tests:** `a_holder_whose_tip_differs_from_the_held_chain_does_not_count`, `holders_on_another_branch_do_not_save_the_common_epochs`,
   `holders_on_a_longer_branch_count_only_if_it_has_the_pin`;

@@ -13,6 +13,8 @@
 - **Rejected by argument:** a draw while most *connected* clocks are later. It ends when the visits outnumber the liars, and starts again when they close,
   which is a dial storm. One draw in 20 minutes would leave the wrong answer for that long.
 - **Left:** those 5 minutes. A shorter time costs dials in proportion, and none would need a veto of the connected peers.
+- **A test could exist,** as a second model read: the script below, with departed peers as 60% of the draw. The 5 minutes are the constant `RECENT_VOTE_AGE`, so only the time of
+  one draw is unavoidable.
 - **Tests:** `departed_clocks_do_not_dilute_a_dispute_by_the_connected_peers`, `drawn_peers_whose_dials_fail_do_not_outvote_the_connected_ones`,
   `checks/regressions/departed_clocks_dilute_dispute.py`.
   For the older case, `drawn_peers_that_have_left_or_corrected_their_clocks_do_not_outvote_the_connected_ones` and

@@ -16,3 +16,7 @@
 
 A quorum of several peers still sends samples, so a block is lost if it is damaged on each of them. A successor of an earlier release does not check its
 files, and none checks those of its slices and certificates, or the headers of epochs that it sends back only as a slice.
+
+The expected failure `checks/regressions/drain_samples_miss_common_damage.py` shows the first case. With one body damaged on both peers, `drain` exited 0 in all four runs, and in three the
+block was lost. Reading everything back from one peer of the quorum would find that unless this peer lies, for one upload of all unsaved history. It was not
+tried, since the code was frozen.

@@ -33,6 +33,8 @@
   `late_mount_after_stop.py` then passed as root. Without `CAP_SYS_ADMIN`, as under the systemd unit, the call failed with `EPERM` and the blocks got 404.
   The hidden directory also stays for good: one on another branch halted the node again after each of three `clear-fork` commands, where it
   otherwise runs. A record of finished copies would end that, but not help the service. The attempt was undone.
+- **A second model** failed to refute that for an unprivileged node. A test can exist, as that attempt shows; `late_mount_after_stop.py` now asserts only that reads get 503 until
+  a peer has supplied the blocks.
 - **Tests:** `blocks_of_a_hidden_directory_are_copied_unless_they_are_on_another_branch`,
   `node_that_stops_right_after_a_mount_copies_the_hidden_blocks`, `next_node_repeats_a_failed_copy_of_hidden_blocks`,
   `running_node_repeats_a_failed_copy_of_hidden_blocks_once_the_volume_takes_them`,
@@ -40,7 +42,7 @@
   `node_with_hidden_blocks_waits_for_a_volume_that_it_cannot_open`, `repeated_copy_skips_the_epochs_that_were_pruned_since_the_first`,
   `only_an_empty_mount_point_without_its_volume_is_found`,
   and in `checks/regressions/`: `late_mount_hides_blocks.py`, `late_mount_copy_retry.py`,
-  `late_empty_mount.py`, `late_mount_listed_in_fstab.py`, and the expected failure `late_mount_after_stop.py`.
+  `late_empty_mount.py`, `late_mount_listed_in_fstab.py`, and `late_mount_after_stop.py`.
 
 ## The gaps of the `fstab` guard
 

@@ -21,6 +21,8 @@
   to a backup of its own, since an append may be in flight. That costs three more `fsync` calls, and a pass over the log's index, for each repair.
 - **Left:** a repair on a full disk still overwrites, because the damage would otherwise cost every later frame at the next start for certain. A device
   that destroys more than the sector in flight can destroy a backup too. Without direct I/O, a start on a full disk trusts an `fsync` of the tip.
+- **Tests could exist,** as a second model read: `neighbors_survive_a_destroyed_sector_during_a_repair` on a full disk, or with a larger destroyed unit. A backup file that is
+  allocated in advance might fix repairs up to its size, but no fix covers a device that can destroy any sector.
 - **Tests:** `torn_sectors.rs` and `destroyed_sectors_at_any_write_lose_nothing_confirmed`, whose disk fills every sector in flight with random
   bytes; `confirmed_bodies_survive_a_destroyed_sector_on_a_full_disk`, `confirmed_headers_survive_a_destroyed_sector_on_a_full_disk`,
   `neighbors_survive_a_destroyed_sector_during_a_repair`; `one_copy_survives_failed_updates_of_two_processes_and_a_power_loss`; `checks/regressions/torn_sector_loses_confirmed_blocks.py`.

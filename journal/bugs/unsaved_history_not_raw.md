@@ -113,3 +113,5 @@ connection at each longer response. The protocol's test executor does not enforc
 An independent check by a model refused to call the row closed. The rebuild takes time, and history that fits on no importer's disk, such as 14 TB, is never rebuilt. The issue named neither
 as a limit. The check also found that all importers rebuilt the same epoch, and that the new field of the superblock had shifted the later ones, so that a record of the
 day before read as damaged. The epoch is now drawn, and the field is last and optional.
+
+A second model reread that. The bound under 112 nodes holds, but a script could show the loss, by killing 40% before the rebuild or on disks too small for it; only for history that fits would keeping the bodies in `import` pass it.

@@ -45,5 +45,7 @@ whether a block was posted, imported or fetched, or whether a join was complete:
 `holdings` has what was stored. The two directories therefore have the same bytes, and a lying seed sends what the honest seed of the
 sparse ledger sends. The sparse node must deliver, so this one does. Only a declared schedule separates them. 0.2.0 gave the same answer.
 
+A second model failed to refute that. The script below could show the case with the liar as the only seed, but no release could pass both it and `sparse_ledger_upgrade.py`.
+
 **Test.** `checks/regressions/upgraded_joiner_omits_certificates.py`. The protocol test is
 `silence_makes_no_inherited_block_first_hand`.
