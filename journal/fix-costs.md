@@ -79,3 +79,43 @@ Sparse means a certificate on every tenth block and on checkpoints.
 Only sparse certificates without a schedule have disjoint ranges: the median rises by 0.6 ms, or 9%. That agrees with the extra sync for each group that 3b406989 added
 ([the bug](bugs/interrupted_post_forgets_first_hand.md)), but that commit was not timed alone. A disk with slower syncs would pay more.
 The medians with a schedule are 2 to 3% higher, with overlapping ranges.
+
+## The last fixes
+
+This compares b82c1f3b with e506c418, in release builds on 32 EPYC cores, with `CISTERN_PORT_MAPPING=false`:
+`cistern-testnet run scenarios/NAME.toml --seed 8419`, three alternating runs each and no warm-up. None had a violation, a joiner that was never ready or a ban of an honest node.
+
+| Scenario | Figure | b82c1f3b | e506c418 |
+| --- | --- | --- | --- |
+| `poison` | Slowest newcomer, s | 19.50, 19.59, 19.48 | 19.75, 19.45, 19.66 |
+| | Median `download_ratio` | 1.031, 1.033, 1.033 | 1.035, 1.029, 1.032 |
+| | Worst `download_ratio` | 1.036, 1.039, 1.044 | 1.048, 1.041, 1.044 |
+| | Holders' CPU, s | 129.7, 123.1, 124.6 | **134.7, 134.2, 135.5** |
+| | Newcomers' CPU, s | 30.5, 22.0, 22.6 | 23.7, 24.0, 24.3 |
+| | Newcomers' peak memory, MiB | 623, 725, 639 | 754, 636, 660 |
+| `home-link` | Slowest newcomer, s | 37.09, 37.14, 37.46 | 37.21, 37.41, 36.97 |
+| | Median `download_ratio` | 1.030, 1.030, 1.029 | 1.031, 1.031, 1.031 |
+| | Worst `download_ratio` | 1.032, 1.031, 1.032 | 1.032, 1.031, 1.033 |
+| | Holders' CPU, s | 88.8, 94.0, 93.0 | **94.3, 99.0, 96.3** |
+| | Newcomers' CPU, s | 12.3, 12.2, 12.2 | **12.9, 13.6, 13.0** |
+| | Newcomers' peak memory, MiB | 441, 484, 436 | 478, 449, 501 |
+| `stampede` | Slowest newcomer, s | 46.3, 42.4, 47.2 | 42.7, 47.5, 49.9 |
+| | Median newcomer, s | 42.2, 40.7, 42.2 | 39.8, 42.2, 43.6 |
+| | Slowest returning node, s | 31.9, 28.5, 29.5 | 28.1, 31.1, 30.0 |
+| | Newcomers' median `download_ratio` | 1.072, 1.073, 1.078 | 1.072, 1.074, 1.074 |
+| | Returning nodes' median `download_ratio` | 1.147, 1.159, 1.161 | 1.150, 1.164, 1.151 |
+| | Returning nodes' worst `download_ratio` | 1.227, 1.214, 1.210 | 1.214, 1.224, 1.293 |
+| | Holders' CPU, s | 626, 569, 691 | 553, 593, 623 |
+| | Newcomers' CPU, s | 623, 513, 659 | 490, 517, 557 |
+| `taskset -c 0,1 cistern-testnet demo`, with its own seed | Newcomer ready, s | 9.6, 10.6, 10.7 | 8.4, 9.7, 9.1 |
+| | Whole command, s | 26, 27, 30 | 23, 28, 25 |
+| All four | Wait of the virtual CPUs for the host's, s | 31, 24, 79 | 13, 74, 136 |
+
+The ranges of all times to readiness overlap. The holders' median CPU time is 8% higher in `poison` and 4% higher in `home-link`, where the newcomers' is 6% higher
+and their median `download_ratio` is 0.001 higher. These four have disjoint ranges. No commit was timed alone, so the cause is unknown.
+
+In `stampede` the cores were 91 to 96% busy, and the slowest newcomer of each commit follows the wait for the host's CPUs. Both medians, 46.3 and 47.5 s,
+are above the 42.8 s of ce49dfe0, which ran with another seed on another machine.
+
+In a fresh checkout of e506c418, the README's `cargo run --release -p cistern-testnet -- demo` exited with 0 after 81 s, including the build.
+Then `cargo install --locked --path crates/cli --root "$PWD/installed"` exited with 0 after 53 s.
