@@ -65,7 +65,7 @@ A lasting fault of the host, such as a full disk, ends a read with a 503 that na
 
 | Resource | Limit | Beyond it |
 | --- | --- | --- |
-| Connections | 320; fewer with few descriptors or little memory | The longest inactive is closed |
+| Connections | 320; fewer with few descriptors or little memory | The longest inactive is closed, or else the next one after its response |
 | Those waiting for blocks | Seven eighths | 503 |
 | Receive buffers | `--memory-limit` / 16 for all connections, and as much again for uploads | TCP slows the client |
 | Request headers | 32 KiB, 30 s | 431; closed |

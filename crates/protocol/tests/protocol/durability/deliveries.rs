@@ -128,6 +128,23 @@ fn check_against_manifests_asks_for_the_droplets_of_each_epoch_up_to_its_budget(
 }
 
 #[test]
+fn a_shared_droplet_counts_for_ten_minutes() {
+    for (pause_s, expected_count) in [(500, 3), (700, 2)] {
+        let inventory = Inventory { slice_epochs: create_set(0..4), ..create_inventory(0..4) };
+        // The budget covers the deliveries of one of each two raw epochs.
+        let mut network = Network::with_config(4, inventory, |config| {
+            (config.block_interval_ms, config.coding.epoch_bytes) = (3_600_000, 256 << 20)
+        });
+        network.answers_pings = true;
+        assert_eq!(network.add_holders(0..6, Honest).run_for(pause_s).pruned_epochs.len(), 2);
+        network.behaviors.values_mut().for_each(|behavior| *behavior = OnlySamples(&Busy));
+        network.inventory.raw_heights.insert(4..8);
+        network.publish_inventory();
+        assert_eq!(network.run_for(10).pruned_epochs.len(), expected_count, "{pause_s}");
+    }
+}
+
+#[test]
 fn a_droplet_counts_for_ten_minutes() {
     for (pause_s, is_proof_expected) in [(500, true), (700, false)] {
         let mut network = Network::with_config(1, create_inventory(0..2), |config| {
