@@ -9,7 +9,7 @@
   drain reads everything back while only one peer claims the data, also if a second one has left after the sample.
 - **Tests:** `leaving_client_gets_no_body_whose_log_or_header_pack_is_deleted` in `crates/node/tests/executor/blocks.rs`,
   `only_peer_of_a_default_drain_must_send_every_body_back` in `crates/protocol/tests/protocol/durability/drain.rs`, and the script.
-- **Cost:** that peer uploads all unsaved history once. Each request of a leaving client reads a header segment, and passes over the index of its raw
+- **Cost:** that peer uploads all unsaved history once. Each request of a leaving client reads a header segment, and the frame headers of its bodies. It passes over the index of its raw
   log, which has a million entries with blocks of 256 bytes. That time was not measured.
 
 ## What remains

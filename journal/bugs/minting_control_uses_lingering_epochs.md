@@ -10,3 +10,4 @@
 - **The same mistake** was in `scenarios/churn/replace-without-minting.toml`, and it passed nevertheless. Its newcomer, 8 s after the churn, got all 104 MB in
   2.3 s, and was unready only because it awaited raw epochs that no honest node had. It now starts 38 s after the churn, resolves 35 MB and delivers no block.
   Both runs were in the simulator, with ticks of 5 and 10 ms.
+- `scenarios/churn/replace.toml` starts its newcomer as late, so that only minted slices can supply it. It passed in the simulator, with ticks of 10 ms.

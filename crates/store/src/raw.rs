@@ -145,10 +145,10 @@ impl RawStore {
         self.remove_absent_heights(epoch).map(drop)
     }
 
-    /// Reports the log of `epoch` as damage if its file was deleted, truncated or replaced while open.
-    pub fn check_attached(&self, epoch: u64) -> Result<()> {
+    /// Like [`Self::check_log`], but returns the damage that it cannot repair.
+    pub fn scrub_frames(&self, epoch: u64, heights: Range<u64>) -> Result<()> {
         let _guard = self.removal_lock.read();
-        self.logs.check_attached(epoch).map_err(|error| self.record_damage(error, epoch))
+        self.logs.scrub_structure(epoch, Some(heights)).map_err(|error| self.record_damage(error, epoch))
     }
 
     /// Restores the bodies of `heights` in the log of `epoch` that only the page cache has intact.

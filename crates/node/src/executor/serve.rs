@@ -71,6 +71,8 @@ pub(super) fn serve_request(
         // Only a request with a payload has valid heights.
         if let Some(heights) = checked_heights.filter(|_| payload.is_some()) {
             context.store.check_block_files(heights)?;
+            // The check may have repaired a frame.
+            context.store.sync()?;
         }
         Ok(payload)
     });

@@ -202,3 +202,20 @@ fn leaving_client_gets_no_body_whose_log_or_header_pack_is_deleted() {
         assert_eq!(harness.serve_client(request.clone(), true).err(), Some(Refusal::Unavailable), "{name}");
     }
 }
+
+#[test]
+fn readback_of_a_leaving_client_repairs_the_frame_headers_of_its_bodies() {
+    let chain = Chain::new();
+    let mut harness = Harness::with_blocks(&chain);
+    let (path, body) = (harness.directory.path().join("raw/0000000000.log"), chain.concatenate_bodies(2..3));
+    let mut bytes = std::fs::read(&path).unwrap();
+    let offset = bytes.windows(body.len()).position(|window| window == body).unwrap() - 1;
+    let intact_byte = bytes[offset];
+    bytes[offset] ^= 1;
+    std::fs::write(&path, bytes).unwrap();
+    assert_eq!(
+        harness.serve_client(Request::Bodies { heights: 1..5 }, true),
+        Ok(chain.concatenate_bodies(1..5))
+    );
+    assert_eq!(std::fs::read(&path).unwrap()[offset], intact_byte);
+}

@@ -165,14 +165,15 @@ impl Store {
         Ok(())
     }
 
-    /// Finds the damage that a read of the blocks at `heights` misses: of cached headers, and of files that are open but deleted.
+    /// Finds the damage that a read of the blocks at `heights` misses: of cached headers and frame headers, and of files that are open but deleted.
     pub fn check_block_files(&self, heights: Range<u64>) -> Result<()> {
         let heights = heights.start..heights.end.min(self.get_next_height());
         self.headers.scrub_frames(heights.clone())?;
         self.headers.scrub_segments(heights.clone())?;
-        let mut epochs = Vec::from_iter(heights.filter_map(|height| self.headers.find_epoch_index(height)));
+        let mut epochs =
+            Vec::from_iter(heights.clone().filter_map(|height| self.headers.find_epoch_index(height)));
         epochs.dedup();
-        epochs.into_iter().try_for_each(|epoch| self.raw.check_attached(epoch))
+        epochs.into_iter().try_for_each(|epoch| self.raw.scrub_frames(epoch, heights.clone()))
     }
 
     /// Reads back the held bodies among `heights`. Those that are damaged or deleted are no longer held afterwards.
