@@ -13,3 +13,9 @@
   on storage nodes up to 12 minutes later.
 - **Tests:** `one_drawn_raw_offer_does_not_change_the_role_of_a_storage_node_in_a_saving_network`,
   `drawn_raw_offer_changes_the_role_of_a_storage_node_soon_after_the_holders_have_left`, `checks/regressions/one_raw_offer_changes_storage_role.py`.
+
+## Still open
+
+On loaded cores, one or two of the 45 nodes still act as full ones for up to 20 s, about half a minute after 15 of them have restarted. None stored a raw epoch.
+The script failed 2 of 2 runs on e506c418, and one each on b82c1f3b and 90ee3caf. It passed one run on aa9bd8a1. The cause was not traced, and no fix was tried.
+The nodes log `has_unsaved_epoch=true`, so either a census or the rule for few peers decides. The script is its expected failure.
