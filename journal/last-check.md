@@ -65,4 +65,5 @@ their controls. That of `storage_nodes_prove_false_slices` failed in its set-up 
 
 On the same overloaded cores, three steps of CI failed at db49fa29, and each passed when it had the CPU: the uplink check (83% of the link, then 95%),
 `certificates_over_the_cap_are_coded_and_survive_a_40_percent_loss` (a timeout), and `empty-start`. In that scenario 198 of 200 late nodes never became ready, and the others passed the storage cap.
-The checker also found posted blocks pruned on nodes that did not report them saved at the end. It counted those epochs as saved itself, and `saved_height` can fall after a prune, but that cause was not confirmed.
+The checker also found posted blocks pruned, although its monitor had seen too few holders of their epoch. The printed violations include no unsafe prune, so the monitor
+had probably fallen behind and seen neither the slices nor the prunes. That was not confirmed.
