@@ -1,6 +1,6 @@
 # The last check of the promises
 
-It ran on release builds of e506c418, on a machine that was overloaded throughout, with a quarter of its time stolen. The only later change of the product is
+It ran on release builds of e506c418, on a machine that was overloaded throughout, with a quarter of its time stolen. The only later change of the product's behavior is
 [the fix of the loss that it found](bugs/drain_misses_damaged_frame_header.md), after which five scripts of drains ran again. **The check is incomplete, and not all of it passed.**
 
 ## The record of clients

@@ -112,8 +112,7 @@ pub(crate) fn admit_epochs(
     store_epochs: impl Iterator<Item = u64>,
     raw_epochs: &RangeSet<u64>,
     preemption: &Preemption,
-    is_raw_preferred: impl Fn(u64) -> bool,
-    can_buffer: impl Fn(u64) -> bool,
+    (is_raw_preferred, can_buffer): (impl Fn(u64) -> bool, impl Fn(u64) -> bool),
 ) -> Admission {
     let local = &node.local;
     let is_postponed =

@@ -191,8 +191,7 @@ impl Needs {
             store_epochs.iter().copied(),
             &self.window.epochs,
             &self.preemption,
-            |epoch| choose_source(self, epoch, &[]).is_raw_preferred,
-            can_buffer,
+            (|epoch| choose_source(self, epoch, &[]).is_raw_preferred, can_buffer),
         );
         (self.lingering_epochs, self.disk_epoch, self.reads.spare_bytes) =
             (lingering_epochs, disk_epoch, spare_bytes);
