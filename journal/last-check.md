@@ -43,7 +43,7 @@ Another model that wrote none of the product ran these with seed 1, on eight sha
   Not run: shards of the older releases, and directories with manifests.
 - **a0faf363:** as strict. It compares the whole report, with the documented `unlinked` line.
 - **5735f7a7:** justified. The set-up waits for a precondition, and no assertion changed. `verify --archive` just after readiness is no longer tested.
-- **ca37009f:** the control is right, but `replace.toml` kept its newcomer at 90 s, when relays alone supply history. That has since become 120 s.
+- **ca37009f:** the control is right, but `replace.toml` kept its newcomer at 90 s, when relays alone supply history. Both changes were [undone](bugs/minting_control_uses_lingering_epochs.md).
 - **0ccf8ec4:** as strict; only a log line changed.
 - **32e744e6, 555f193d:** weaker in part. They allow 11 extra downloads for 24 repeats, and no longer test 120 concurrent reads of one block, whose flake has an unconfirmed cause.
   `popular_block_downloads_again.py` tests that case unchanged, but not in CI. A bound of 3 downloads on the old test would have kept the guard.
@@ -52,7 +52,7 @@ Another model that wrote none of the product ran these with seed 1, on eight sha
 ## Regression scripts
 
 512 of the 628 scripts ran, and 495 passed at their first run. The other 116 have no verdict on this commit; most start over 100 nodes. All 20 scripts of rank 1 passed, and so did 19 of
-their controls. That of `storage_nodes_prove_false_slices` failed in its set-up twice. Seven of the 17 failures were expected. Each other was repeated at most twice, to tell a lack of CPU time from a bug:
+their controls. That of `storage_nodes_prove_false_slices` failed in its set-up three times, and once on b82c1f3b: no storage node copied its slice from the mock. On fbac5cc6 all 215 do, in under a third of the CPU time. Seven of the 17 failures were expected. Each other was repeated at most twice, to tell a lack of CPU time from a bug:
 
 | Script | First run | With less load |
 | --- | --- | --- |

@@ -8,6 +8,7 @@
   It is stricter: the newcomer requests no relayed symbol at 60 s, and 66 at 25 s. The control also passes with the seeds 1 to 4. The product is unchanged.
 - **Cost:** one more simulation in that test.
 - **The same mistake** was in `scenarios/churn/replace-without-minting.toml`, and it passed nevertheless. Its newcomer, 8 s after the churn, got all 104 MB in
-  2.3 s, and was unready only because it awaited raw epochs that no honest node had. It now starts 38 s after the churn, resolves 35 MB and delivers no block.
+  2.3 s, and was unready only because it awaited raw epochs that no honest node had. Started 38 s after the churn, it resolved 35 MB and delivered no block.
   Both runs were in the simulator, with ticks of 5 and 10 ms.
-- `scenarios/churn/replace.toml` starts its newcomer as late, so that only minted slices can supply it. It passed in the simulator, with ticks of 10 ms.
+- **Undone:** with that later newcomer and a timeout of 180 s, `scenarios/churn/replace.toml` passed in the simulator. But the longer runs gave every other joiner 30 s more,
+  so both scenarios have their earlier times again, and their premise is still wrong. A later newcomer with the timeout of 150 s has no verdict.
